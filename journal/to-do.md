@@ -6,7 +6,7 @@ Any change to which packets go when gives the simulator's tests new draws. `lab/
 One pass of the real-process tests [proves little](unsteady-tests.md).
 
 1. **Wrong answers:** the first section of the known issues. Many have had no attempt, and many have no expected failure. Start with [the witness that was cut off](bugs/a-witness-that-was-cut-off-hides-a-crash.md).
-2. **Recovery.** [Its entry](recovery-under-overload.md) has the next steps. Chance losses are not yet coded through a stall, overloaded desks still leave their lanes, no floor on the catch-up rate has gone, and first messages are still held.
+2. **Recovery.** [Its entry](recovery-under-overload.md) has the next steps. Overloaded desks still leave their lanes, and no floor on the catch-up rate has gone. [Lanes that mend through stalls](lanes-through-stalls.md) and [the first messages](first-messages.md) list what is left of those.
    `publish` [can still wait](bugs/recovery-holds-up-publish.md) for catch-up. The costlier simulator is in the history, and turns four tests red.
 3. **A possible regression:** 540 desks [froze for longer at the start](what-the-fixes-of-0.3.0-cost.md) in two runs of three. A busy publisher now gets more hellos, with patterns in them.
 4. **False alarms that the fixes brought:** a standby's return, `max_age` with a quiet member, and receipts for desks with many patterns. A loss upstream of `pub` costs its window.

@@ -231,6 +231,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 ## Fixed
+- [A publisher holds its first messages for up to 3 s](a-publisher-holds-its-first-messages.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)

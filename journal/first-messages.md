@@ -1,0 +1,26 @@
+# The first messages no longer wait
+
+**The problem.** A low-rate feed that started beside a crowd on busy hosts [kept its first messages](the-start-of-a-thousand-desks.md#the-start) until the desks had probably joined their lanes.
+That is a publisher waiting on receivers. It went by 30 times the longest delay of a request, so one wait of 100 ms for a core brought the whole 3 s. 540 desks froze for 1.0 to 1.8 s as the load began.
+
+**We deleted the wait.** Desks that join late fetch what they have missed.
+
+## What it gains and costs
+
+These are real processes: `workloads/peak.toml` for 4 s at a thousandth of its rate, on 8 cores of their own, with a development build. The two builds ran in turn, on three seeds. The machine's other cores were full.
+The sizes have as many desks for each core as 540 and 1,080 have on 32 cores, but four times as many publishers. Nothing was lost, though runs that are shorter than the window cannot show that nothing would be.
+
+| Longest freeze at the start, s | With the wait | Without |
+|---|---|---|
+| 135 desks | 2.2, 2.2, 2.2 | **0.30, 0.40, 0.36** |
+| 270 desks | 3.7, 4.6, 2.8 | 3.3, **5.1, 7.2** |
+| Their median latency, ms | 41, 113, 24 | 28, **609, 722** |
+
+So the wait was nearly all of the freeze where cores have room. **Where they are full, two runs of three were worse without it,** and a backlog from the start can outlast a window there.
+The earlier evidence for the wait was two runs of 1,080 desks, which lost 80,833 messages with it and 151,589 without.
+
+## What is left
+
+- 540 and 1,080 desks have not been run on 32 cores since.
+- [Lanes that mend through stalls](lanes-through-stalls.md) do not help here, since a late desk has no gap on a lane that it has only just joined. Each fetches its own start, and shares it only if it joins the catch-up groups, which takes the same lock in the kernel.
+- A rival that was not built would keep the wait, and end it when the sampled desks report that they hear their lanes. It would still be a wait on receivers.
