@@ -97,9 +97,9 @@ impl Blocks {
         self.packets
     }
 
-    /// When the open block must end, if its losses call for a symbol.
-    pub fn ends_at(&self) -> Instant {
-        self.begun_at + self.patience
+    /// When its first packet was sent.
+    pub fn begun_at(&self) -> Instant {
+        self.begun_at
     }
 
     pub fn is_full(&self) -> bool {
