@@ -124,6 +124,27 @@ fn no_parity_is_sent_for_few_desks_or_no_loss_or_a_loss_that_all_share() {
     }
 }
 
+/// Three ports have a twelfth to spare in congestion mode, which is what parity for the crowd would take.
+#[test]
+fn parity_for_a_crowd_does_not_fill_the_narrow_ports_of_a_few() {
+    let text = r#"
+        duration_s = 6
+        network = { delay_us = 700, max_groups = 4 }
+        feed = [{ name = "position", publishers = 1, racks = [0, 0], topics = 8, rate = 8000 }]
+        desks = [
+            { name = "dispatch", count = 60, racks = [1, 2], topics = 8 },
+            { name = "narrow", count = 3, racks = [3, 3], topics = 8 },
+        ]
+        fault = [
+            { kind = "link", on = "dispatch", dir = "both", loss = 0.02 },
+            { kind = "link", on = "narrow", gbit = 0.0185 },
+        ]
+    "#;
+    let (report, costs) = run(text, Conditions::default());
+    assert_eq!(costs.desks.counters["behind_notices"], 0, "{report}");
+    assert_eq!(costs.publishers.outgoing.of(Purpose::Parity).packets, 0, "{costs}");
+}
+
 /// Its NAKs would come at 70,000 a second, which is just within the hard limit.
 #[test]
 fn a_busy_publisher_on_a_quick_network_sends_parity_in_place_of_most_resends() {
