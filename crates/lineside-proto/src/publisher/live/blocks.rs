@@ -87,8 +87,7 @@ impl Blocks {
         let packets = self.usual.min(self.longest as f32) / if self.patience.is_zero() { 1.0 } else { HYSTERESIS };
         let is_thin = self.interval >= THIN_INTERVAL;
         let shortest = if is_thin { SHORTEST_WHEN_THIN[usize::from(is_cheapest)] } else { SHORTEST_WORTHWHILE };
-        // A listener whose link is nearly full needs its room more than the publisher does.
-        (audience.listeners >= LARGE_AUDIENCE && audience.filled == 0)
+        audience.listeners >= LARGE_AUDIENCE
             && packets >= shortest.min(self.longest.max(2) as f32)
             && packets * f32::from(audience.listeners) * loss >= RESENDS_FOR_A_SYMBOL
     }
