@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lineside_proto::Settings;
-use lineside_workload::{Nanos, Plan, Span};
+use lineside_workload::{Nanos, Plan};
 
 use crate::charges::Charges;
 use crate::limits::Limits;
@@ -27,21 +27,8 @@ pub struct Options {
     pub kernel_sockets: bool,
     /// A host's port passes so much of its queue at once, as a token-bucket shaper does.
     pub bucket_bytes: u32,
-    /// Makes some processes' work dearer for a while. No fault says so, so the checker takes them for healthy.
-    pub slowdown: Option<Slowdown>,
     /// When to give up.
     pub limits: Limits,
-}
-
-/// A spell in which some processes have only a part of a core each.
-#[derive(Clone, Copy, Debug)]
-pub struct Slowdown {
-    /// The name of their feed or group of desks.
-    pub group: &'static str,
-    /// When it lasts.
-    pub span: Span,
-    /// Their work takes so many times as long.
-    pub factor: f64,
 }
 
 impl Default for Options {
@@ -61,10 +48,6 @@ impl Default for Options {
             // journal/simulator.md.
             kernel_sockets: false,
             bucket_bytes: 0,
-            slowdown: std::env::var("SLOWDOWN").ok().map(|it| {
-                let it = Vec::from_iter(it.split(',').map(|it| it.parse::<f64>().unwrap()));
-                Slowdown { group: "crowd", span: Span { from: (it[0] * 1e9) as Nanos, until: (it[1] * 1e9) as Nanos }, factor: it[2] }
-            }),
             limits: Limits::default(),
         }
     }

@@ -159,7 +159,6 @@ impl Subscriber {
                 unfollowed_trails: Vec::new(),
                 width: WidthMeter::default(),
                 swamp: Default::default(),
- short_until: Default::default(),
                 unread: Default::default(),
                 ration: Ration::default(),
                 rest: Duration::ZERO,

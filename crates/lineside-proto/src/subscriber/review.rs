@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::catch_up;
 use super::catch_up::Signs;
 use super::parts::Subscriber;
-use super::path::{OwnQueue, Records, Traffic};
+use super::path::{OwnQueue, Room, Traffic};
 use super::presence::{Listened, Standing, Urgency};
 use super::remote_epoch::RemoteEpoch;
 use crate::settings::{HEARTBEAT_INTERVAL, MANY_PUBLISHERS};
@@ -72,7 +72,7 @@ impl Subscriber {
     /// Whether a driver that is behind should read ahead, within the limits of [`Spooling`](crate::Spooling). A subscriber
     /// that has left its lanes is sent only what it asks for, and steers that better by a short queue.
     pub fn should_read_ahead(&self) -> bool {
-        !(self.desk.swamp.has_left_any() && crate::trial::on("noahead"))
+        !self.desk.swamp.keeps_off_lanes()
     }
 
     /// Whether a publisher that it follows flushes its messages, so that datagrams should be read as they come.
@@ -118,42 +118,22 @@ impl Subscriber {
         if let Some((since, read)) = since_whole {
             self.review_width(now, since, self.desk.rest + since.saturating_sub(elapsed), read);
         }
-        let own_queue = self.desk.unread.review();
-        let is_working = (!own_queue.if_long().is_zero() && self.desk.controller.has_just_stopped() || !own_queue.if_lasting().is_zero() || self.desk.swamp.has_left_any()) && !crate::trial::on("fits");
-        self.desk.controller.note_step(now, if is_working { STEP } else { elapsed.saturating_sub(self.desk.rest) });
+        self.desk.controller.note_step(now, elapsed.saturating_sub(self.desk.rest));
         self.desk.controller.is_behind = self.desk.unread.is_long();
-        let mut signs = Signs { stalls: self.desk.width.only_stalls(now), ..Signs::default() };
+        let mut signs = Signs::default();
         let awake = self.dormancy.active_mut(&mut self.feeds).filter(|it| !self.rests.has(it.0));
         awake.for_each(|(_, feed)| feed.add_signs(now, &self.desk, &mut signs));
         signs.queue = catch_up::Queue::of_desk(self.awake_feeds().filter_map(RemoteEpoch::queue));
         // A queue in the desk's own sockets is certain, whatever the paths' delays have been put down to.
-        if !self.desk.controller.has_just_stopped() {
-            if !own_queue.if_lasting().is_zero() {
-                self.desk.short_until = now + crate::tuning::LIMIT_LASTS;
-            }
-            if now < self.desk.short_until && !self.desk.swamp.has_left_any() && self.is_held_up_by_gaps(&signs) && !crate::trial::on("nobusy") {
+        let own_queue = self.desk.unread.review();
+        if !self.desk.controller.has_just_stopped() && !self.desk.swamp.keeps_off_lanes() {
+            if self.desk.swamp.is_short_of_time(now, own_queue) && self.is_held_up_by_gaps(&signs) {
                 signs.floor = signs.floor.max(BUSY_SPEED);
             }
-            if self.desk.swamp.has_left_any() {
-                signs.core_limit = Some(self.desk.swamp.room_to_fetch(own_queue) * signs.divisor.max(1.0));
-            } else {
-                signs.queue = signs.queue.max(own_queue.if_lasting());
-            }
+            signs.queue = signs.queue.max(own_queue.if_lasting());
         }
-        if self.desk.swamp.has_left_any() && signs.askers > FEW_ASKERS && !crate::trial::on("nocap") {
-            signs.ceiling = Some(signs.ceiling.unwrap_or(f64::MAX).min(crate::tuning::FIRST_SPEED));
-        }
-        signs.has_widened &= now >= self.desk.short_until || crate::trial::on("widen");
         self.desk.controller.review(now, signs);
-        self.review_swamp(now, elapsed, own_queue);
-        if crate::trial::traces(std::ptr::from_ref(self) as usize) || crate::trial::on("all") {
-            let (c, m) = (&self.desk.controller, |it: Duration| it.as_millis());
-            let feeds = Vec::from_iter(self.awake_feeds().take(3).map(|it| it.recovery.dbg()));
-            let up = self.awake_feeds().next().map_or(0.0, |it| it.contact.uptime_at(now).as_secs_f64());
-            let line = format!("DBG {up:.2} el {} v {:.2} sh {:.2} used {:.2} q {} any {} mw {} own {} loss {:.2}/{:.2} {}{}{}{}{}{} fl {:.2} need {:.2} div {:.1} rt {} | {}", m(elapsed), c.speed(), signs.shadow_speed, signs.used, m(signs.queue), m(signs.any_queue), m(signs.mean_wait), m(own_queue.wait), c.loss.recent(), c.loss.usual(),
-              if signs.is_fetching {"F"} else {"-"}, if signs.has_large_debt {"L"} else {"-"}, if c.runs_in_fits() {"f"} else {"-"}, if self.desk.swamp.has_left_any() {"X"} else {"-"}, if signs.has_widened {"W"} else {"-"}, if signs.stalls {"s"} else if c.is_congested(now) {"C"} else {"-"}, signs.floor, signs.needed, signs.divisor, m(signs.round_trip), feeds.join(" | "));
-            std::io::Write::write_all(&mut std::io::stderr(), format!("{line} P{}\n", std::process::id()).as_bytes()).unwrap();
-        }
+        self.review_swamp(now, elapsed, own_queue, &signs);
         if is_whole {
             let live_bytes = self.dormancy.active(&self.feeds).map(RemoteEpoch::mending_bytes).sum::<f64>();
             self.desk.hold.mending_bytes = (live_bytes * (1.0 + self.desk.controller.speed())) as usize;
@@ -301,13 +281,31 @@ impl Subscriber {
         self.dormancy.active(&self.feeds).map(RemoteEpoch::wanted_rate).sum()
     }
 
-    fn review_swamp(&mut self, now: Instant, elapsed: Duration, own_queue: OwnQueue) {
+    fn review_swamp(&mut self, now: Instant, elapsed: Duration, own_queue: OwnQueue, signs: &Signs) {
         if self.desk.controller.has_just_stopped() {
-            return self.desk.swamp.note_stop();
+            self.desk.swamp.note_stop();
         }
-        let records = Records { all: self.desk.counters.records_received, unwanted: self.desk.counters.records_unwanted };
-        let feeds = self.dormancy.active(&self.feeds).filter(|it| !it.is_over()).map(|it| (it.epoch, it.lanes_rate()));
-        self.desk.swamp.review((now, elapsed), own_queue, records, feeds);
+        let was_off_lanes = self.desk.swamp.keeps_off_lanes();
+        if was_off_lanes {
+            let debt = self.dormancy.active(&self.feeds).map(|it| it.recovery.backlog_bytes()).sum::<f64>();
+            self.desk.swamp.note_debt(now, debt / self.wanted_rate());
+        }
+        let room = self.desk.swamp.review(now, elapsed, own_queue, signs.has_large_debt);
+        if room.is_none() && !self.desk.swamp.keeps_off_lanes() {
+            if was_off_lanes {
+                self.desk.controller.make_room_for_lanes();
+            }
+            return self.desk.controller.most_speed = f64::INFINITY;
+        }
+        let wanted = self.wanted_rate();
+        let unit = wanted / signs.divisor.max(1.0);
+        match room {
+            // The path has carried that much once for all who share it, and not once for each.
+            Some(Room::AtLeast(rate)) => self.desk.controller.begin_at(now, rate / wanted),
+            Some(Room::AtMost(rate)) => self.desk.controller.ease_towards(rate / unit),
+            None => {}
+        }
+        self.desk.controller.most_speed = self.desk.swamp.most_fetched().map_or(f64::INFINITY, |rate| rate / unit);
     }
 
     fn review_width(&mut self, now: Instant, elapsed: Duration, rest: Duration, read: Listened) {

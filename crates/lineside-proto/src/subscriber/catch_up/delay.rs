@@ -72,7 +72,6 @@ pub struct Delay {
     pub stalls: SendStalls,
     /// Packets wait for a link that the bus could fill, or many are lost. Any delay may then be of the bus's making.
     pub is_narrow: bool,
-    pub is_filled: bool,
     overflow: Overflow,
     is_overflowing: bool,
     pub delay: Duration,
@@ -113,7 +112,6 @@ impl Delay {
             jitter: Jitter::default(),
             stalls: SendStalls::default(),
             is_narrow: false,
- is_filled: false,
             overflow: Overflow::default(),
             is_overflowing: false,
             delay: Duration::ZERO,
@@ -167,7 +165,7 @@ impl Delay {
 
     /// How late packets may be with no queue that would yield to anything.
     pub fn jitter(&self) -> Duration {
-        if self.is_narrow || self.is_filled || self.is_overflowing { Duration::ZERO } else { self.jitter.get() }
+        if self.is_narrow || self.is_overflowing { Duration::ZERO } else { self.jitter.get() }
     }
 
     pub fn queue(&self) -> Duration {

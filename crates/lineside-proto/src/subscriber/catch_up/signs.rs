@@ -16,10 +16,6 @@ pub struct Signs {
     pub askers: u16,
     /// How many times shorter the window is than one that leaves no hurry.
     pub haste: f64,
-    pub debts: (f64, f64),
-    pub core_limit: Option<f64>,
-    /// The path keeps stalling.
-    pub stalls: bool,
     /// The rest are of those that are being fetched from.
     pub is_fetching: bool,
     /// The publisher has had time to pay, and has not finished.

@@ -48,13 +48,13 @@ impl RemoteEpoch {
             self.live.calm.forget_depth();
         }
         let debt = self.recovery.backlog_bytes();
-        self.recovery.catch_up.note_room(now, desk.width.bottleneck.room(), debt, desk.width.only_stalls(now));
+        self.recovery.catch_up.note_room(now, desk.width.bottleneck.room(), debt);
         let only_stalls = desk.width.only_stalls(now);
         self.live.backoff.answers = only_stalls.then(|| self.live.backoff.answers.unwrap_or_default());
         let may_be_full = desk.controller.is_surely_full(now)
             || desk.controller.runs_in_fits()
             || desk.swamp.has_overflowed_lately(now)
-            || desk.swamp.has_left_any();
+            || desk.swamp.keeps_off_lanes();
         self.recovery.catch_up.note_stalls(now, only_stalls, may_be_full);
         self.recovery.catch_up.depth = self.live.calm.depth().get();
         self.recovery.catch_up.lacks_multicast = self.path.needs().lacks_multicast;
@@ -99,11 +99,6 @@ impl RemoteEpoch {
         self.recovery.catch_up.wanted_rate.max(LEAST_FEED)
     }
 
-    /// The wanted bytes a second that its lanes bring.
-    pub fn lanes_rate(&self) -> f64 {
-        self.streams.messages_per_second().max(0.0) * self.recovery.message_bytes
-    }
-
     /// Of all its messages, wanted or not.
     pub fn bytes_per_second(&self) -> f64 {
         self.streams.routes().total_rate() * self.recovery.message_bytes
@@ -143,9 +138,10 @@ impl RemoteEpoch {
         let may_shed = self.recovery.catch_up.has_large_debt && !self.liveness.is_silent() && !self.survey.is_merged;
         let lag = if may_shed { self.streams.lag_of_backlogs(self.contact.uptime_at(now)) } else { Duration::ZERO };
         let (window, unheld) = (self.liveness.window(), desk.counters.records_unheld);
-        let plight = Plight { lag, window, unheld, is_off_lanes: desk.swamp.has_left(self.epoch) };
+        let plight = Plight { lag, window, unheld, is_off_lanes: desk.swamp.keeps_off_lanes() };
         if self.recovery.shedding.review(now, plight, || self.streams.count_expired()) {
             self.streams.shed_backlogs(&mut desk.sink());
+            desk.swamp.note_shedding(now);
             self.recovery.catch_up.hurry(now);
         }
     }
@@ -230,7 +226,7 @@ impl RemoteEpoch {
         if is_new && !lacking.is_empty() && !self.live.is_cheapest() {
             self.reckon_debt(now);
             let in_transit = (round_trip * 2).div_duration_f64(self.liveness.window());
-            if self.recovery.catch_up.needed_speed(self.recovery.backlog_bytes()) + in_transit > AT_THE_EDGE && !crate::trial::on("noedge") {
+            if self.recovery.catch_up.needed_speed(self.recovery.backlog_bytes()) + in_transit > AT_THE_EDGE {
                 desk.controller.outrun_the_edge(now, self.recovery.catch_up.delay.mean_wait);
             }
         }
@@ -241,7 +237,7 @@ impl RemoteEpoch {
                 self.contact.measure_afresh(now);
             }
         }
-        if desk.controller.runs_in_fits() && !crate::trial::on("nostops") && !lacking.is_empty() && !self.live.is_cheapest() {
+        if desk.controller.runs_in_fits() && !lacking.is_empty() && !self.live.is_cheapest() {
             desk.controller.make_up_for_stops(now, self.recovery.catch_up.delay.mean_wait);
         }
         let shadows = lacking.iter().map(|&(stream, _)| self.streams.shadow_of(stream));

@@ -161,9 +161,6 @@ impl LiveReception {
         if recovery.has_queue() {
             self.calm.note_queue(now);
         }
-        if recovery.has_queue() && controller.are_shadows_in_use() && crate::trial::on("trouble") {
-            self.calm.note_trouble(now, &mut desk.rng);
-        }
         if controller.loss.is_heavy() || (self.step.is_longest() && controller.is_in_policed_crowd(now)) {
             self.calm.note_trouble(now, &mut desk.rng);
         }

@@ -43,11 +43,6 @@ impl Recovery {
         }
     }
 
-    pub fn dbg(&self) -> String {
-        let it = &self.catch_up;
-        format!("d{} u{} j{} dp{} b{}{}{}", it.delay.delay.as_millis(), it.delay.detour().as_millis(), it.delay.jitter().as_millis(), it.depth.as_millis(), self.backlog, if it.has_room {" R"} else {""}, if it.is_on_shadows() {" S"} else {""})
-    }
-
     pub fn backlog_bytes(&self) -> f64 {
         self.backlog as f64 * self.message_bytes
     }
