@@ -29,7 +29,7 @@ pub use crate::conditions::Conditions;
 pub use crate::costs::{Costs, Side};
 pub use crate::figures::figures;
 pub use crate::limits::{Limit, Limits, default_memory_cap, peak_memory_bytes};
-pub use crate::options::Options;
+pub use crate::options::{Options, Slowdown};
 pub use crate::outcome::Outcome;
 pub use crate::timeline::Moment;
 pub use crate::traffic::Traffic;

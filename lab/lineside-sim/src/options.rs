@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lineside_proto::Settings;
-use lineside_workload::{Nanos, Plan};
+use lineside_workload::{Nanos, Plan, Span};
 
 use crate::charges::Charges;
 use crate::limits::Limits;
@@ -27,8 +27,21 @@ pub struct Options {
     pub kernel_sockets: bool,
     /// A host's port passes so much of its queue at once, as a token-bucket shaper does.
     pub bucket_bytes: u32,
+    /// Makes some processes' work dearer for a while. No fault says so, so the checker takes them for healthy.
+    pub slowdown: Option<Slowdown>,
     /// When to give up.
     pub limits: Limits,
+}
+
+/// A spell in which some processes have only a part of a core each.
+#[derive(Clone, Copy, Debug)]
+pub struct Slowdown {
+    /// The name of their feed or group of desks.
+    pub group: &'static str,
+    /// When it lasts.
+    pub span: Span,
+    /// Their work takes so many times as long.
+    pub factor: f64,
 }
 
 impl Default for Options {
@@ -48,6 +61,7 @@ impl Default for Options {
             // journal/simulator.md.
             kernel_sockets: false,
             bucket_bytes: 0,
+            slowdown: None,
             limits: Limits::default(),
         }
     }

@@ -3,7 +3,7 @@
 use lineside_proto::Instant;
 use lineside_workload::{Nanos, START};
 
-use crate::Options;
+use crate::{Options, Slowdown};
 
 /// `recvmmsg` takes about 840 ns of the 2,000 that a packet is charged by default.
 const KERNELS_PART_OF_RECEIVE: f64 = 0.4;
@@ -24,10 +24,11 @@ pub(super) struct Cpu {
     pub wake: Nanos,
     coded_byte_ns: f64,
     coded_bytes: u64,
+    slowdown: Option<Slowdown>,
 }
 
 impl Cpu {
-    pub fn new(&Options { charges, timer_tick, .. }: &Options, origin: u64) -> Self {
+    pub fn new(&Options { charges, timer_tick, slowdown, .. }: &Options, name: &str, origin: u64) -> Self {
         let timer_tick = timer_tick.max(0) as u64;
         let [receive, send, message] = [charges.receive_ns, charges.send_ns, charges.message_ns].map(|ns| ns as Nanos);
         let (wake, coded_byte_ns) = (charges.wake_ns as Nanos, charges.coded_byte_ns);
@@ -45,11 +46,14 @@ impl Cpu {
             wake,
             coded_byte_ns,
             coded_bytes: 0,
+            slowdown: slowdown.filter(|it| name.starts_with(it.group)),
         }
     }
 
     #[inline]
     pub fn charge(&mut self, cost: Nanos) {
+        let slowdown = self.slowdown.as_ref().filter(|it| it.span.contains(self.now));
+        let cost = slowdown.map_or(cost, |it| (cost as f64 * it.factor) as Nanos);
         self.now += cost;
         self.busy += cost;
     }

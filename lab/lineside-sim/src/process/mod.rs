@@ -100,7 +100,7 @@ impl Process {
             application: None,
             deadline: FOREVER,
             condition: conditions(plan, who),
-            cpu: Cpu::new(options, uptime),
+            cpu: Cpu::new(options, plan.name_of(who), uptime),
             sockets: Sockets::new((plan.network.socket_kib * 1024.0) as usize, options.kernel_sockets),
             host,
             port: 0,
