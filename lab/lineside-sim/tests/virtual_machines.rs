@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use lineside_check::Report;
 use lineside_proto::Purpose;
-use lineside_seeds::KnownBug;
+use lineside_seeds::for_each_seed;
 use lineside_sim::{Conditions, Costs, simulate};
 use lineside_workload::{Plan, Scale, Workload};
 
@@ -162,12 +162,11 @@ fn a_busy_publisher_on_a_quick_network_sends_parity_in_place_of_most_resends() {
     assert!(report.p999_ms.is_some_and(|ms| ms < 5.0), "{report}");
 }
 
-/// Twelve desks want a sixth more than their cores can read, so they leave their lanes and fetch the whole feed. They took
-/// the wait in their own sockets for the path's, and so yielded to no queue. The uplink has room for half a feed more.
+/// Twelve desks want a sixth more than their cores can read, so they leave some lanes. They used to fetch the whole feed,
+/// and took the wait in their own sockets for the path's. The uplink has room for half a feed more.
 #[test]
 fn overloaded_desks_do_not_fill_the_uplink_that_they_share_with_healthy_ones() {
-    let bug = KnownBug::new("Overloaded desks that fetch the whole feed make the healthy desks on their uplink late");
-    bug.breaks(rules::FREEZE, 2).in_seeds(1..3, |seed| {
+    for_each_seed(1..3, |seed| {
         let text = format!(
             r#"
             seed = {seed}
@@ -194,9 +193,17 @@ fn overloaded_desks_do_not_fill_the_uplink_that_they_share_with_healthy_ones() {
         let desks = |group| report.processes.iter().filter(move |it| it.name.starts_with(group));
         assert!(desks("overloaded").all(|it| it.cores > Some(0.8)), "they were not overloaded: {report}");
         let healthy = Vec::from_iter(desks("healthy").flat_map(|it| &it.narrow).map(|it| (it.healthy_lost, it.p99_ms)));
-        assert!(healthy.len() == 6 && healthy.iter().all(|it| it.0 == 0), "{}: {healthy:?}: {report}", rules::HEALTHY_LOSS);
+        assert!(
+            healthy.len() == 6 && healthy.iter().all(|it| it.0 == 0),
+            "{}: {healthy:?}: {report}",
+            rules::HEALTHY_LOSS
+        );
         assert!(healthy.iter().all(|it| it.1.is_some_and(|ms| ms < 5000.0)), "they were a window late: {healthy:?}");
-        assert!(healthy.iter().all(|it| it.1.is_some_and(|ms| ms < 1200.0)), "{}: {healthy:?}: {report}", rules::FREEZE);
+        assert!(
+            healthy.iter().all(|it| it.1.is_some_and(|ms| ms < 1200.0)),
+            "{}: {healthy:?}: {report}",
+            rules::FREEZE
+        );
     });
 }
 

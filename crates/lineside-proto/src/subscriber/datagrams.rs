@@ -51,7 +51,7 @@ impl Subscriber {
         self.desk.place = place;
         self.desk.counters.packets_received += 1;
         (self.desk.came_at, self.desk.idle_wait) = self.reading.note_datagram(now, waited);
-        if self.desk.swamp.keeps_off_lanes() {
+        if self.desk.swamp.has_left_any() {
             // It keeps a queue of its own standing, which says nothing of the path.
             self.desk.idle_wait = now - self.desk.came_at;
         }

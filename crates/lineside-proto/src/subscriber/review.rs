@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use super::catch_up;
-use super::catch_up::Signs;
+use super::catch_up::{OwnState, Signs};
+use super::desk::Desk;
 use super::parts::Subscriber;
-use super::path::{OwnQueue, Room, Traffic};
+use super::path::{OwnQueue, Records, Traffic};
 use super::presence::{Listened, Standing, Urgency};
 use super::remote_epoch::RemoteEpoch;
 use crate::settings::{HEARTBEAT_INTERVAL, MANY_PUBLISHERS};
 use crate::time::ms;
-use crate::tuning::{SMALL_DEBT, STANDING_QUEUE, STEP};
+use crate::tuning::{SMALL_DEBT, STEP};
 use crate::{Deafness, Instant, Transmit};
 
 /// A longer break between reviews means that we were not running, which says nothing about any publisher.
@@ -19,11 +20,6 @@ const LONGEST_LISTEN: Duration = ms(200);
 /// One that has had no message for so long is idle, and may let about so many heartbeats gather.
 const IDLE_AFTER: Duration = ms(2000);
 const HEARTBEATS_IN_A_BATCH: u32 = 20;
-
-/// All that comes while a gap is open must be held, which costs more than filling the gap does. So a desk that is short of
-/// CPU still fetches at this speed, unless over so many desks ask, which together could fill a link or the publisher's core.
-const BUSY_SPEED: f64 = 1.0;
-const FEW_ASKERS: u16 = 2;
 
 /// About two seconds of them.
 const UNREACHABLE_AFTER_HELLOS: u32 = 20;
@@ -70,9 +66,9 @@ impl Subscriber {
     }
 
     /// Whether a driver that is behind should read ahead, within the limits of [`Spooling`](crate::Spooling). A subscriber
-    /// that has left its lanes is sent only what it asks for, and steers that better by a short queue.
+    /// that has left all its lanes is sent only what it asks for, and steers that better by a short queue.
     pub fn should_read_ahead(&self) -> bool {
-        !self.desk.swamp.keeps_off_lanes()
+        !self.desk.swamp.has_left_all()
     }
 
     /// Whether a publisher that it follows flushes its messages, so that datagrams should be read as they come.
@@ -118,22 +114,16 @@ impl Subscriber {
         if let Some((since, read)) = since_whole {
             self.review_width(now, since, self.desk.rest + since.saturating_sub(elapsed), read);
         }
-        self.desk.controller.note_step(now, elapsed.saturating_sub(self.desk.rest));
-        self.desk.controller.is_behind = self.desk.unread.is_long();
+        let own_queue = self.desk.unread.review();
+        self.note_step(now, elapsed, own_queue);
+        let Desk { controller, unread, swamp, .. } = &mut self.desk;
+        controller.is_behind = unread.is_long() || swamp.is_short_of_time(now) || swamp.has_left_any();
         let mut signs = Signs::default();
         let awake = self.dormancy.active_mut(&mut self.feeds).filter(|it| !self.rests.has(it.0));
         awake.for_each(|(_, feed)| feed.add_signs(now, &self.desk, &mut signs));
         signs.queue = catch_up::Queue::of_desk(self.awake_feeds().filter_map(RemoteEpoch::queue));
-        // A queue in the desk's own sockets is certain, whatever the paths' delays have been put down to.
-        let own_queue = self.desk.unread.review();
-        if !self.desk.controller.has_just_stopped() && !self.desk.swamp.keeps_off_lanes() {
-            if self.desk.swamp.is_short_of_time(now, own_queue) && self.is_held_up_by_gaps(&signs) {
-                signs.floor = signs.floor.max(BUSY_SPEED);
-            }
-            signs.queue = signs.queue.max(own_queue.if_lasting());
-        }
+        signs.own = self.own_state(now, own_queue, &signs);
         self.desk.controller.review(now, signs);
-        self.review_swamp(now, elapsed, own_queue, &signs);
         if is_whole {
             let live_bytes = self.dormancy.active(&self.feeds).map(RemoteEpoch::mending_bytes).sum::<f64>();
             self.desk.hold.mending_bytes = (live_bytes * (1.0 + self.desk.controller.speed())) as usize;
@@ -268,44 +258,32 @@ impl Subscriber {
         self.desk.rest = self.desk.rest.min(now - (self.reviewed_at + STEP));
     }
 
-    /// Whether much waits behind gaps, and nothing but the desk's own queue speaks against fetching those quickly.
-    fn is_held_up_by_gaps(&self, signs: &Signs) -> bool {
-        signs.is_fetching
-            && signs.askers <= FEW_ASKERS
-            && signs.queue <= self.desk.unread.last_wait() + STANDING_QUEUE
-            && self.desk.hold.bytes() as f64 > self.wanted_rate() * SMALL_DEBT.as_secs_f64()
+    /// Tells a desk that was stopped from one that is overloaded, whose steps are long because it is never done reading.
+    fn note_step(&mut self, now: Instant, elapsed: Duration, own_queue: OwnQueue) {
+        let Desk { controller, swamp, counters, rest, .. } = &mut self.desk;
+        // A stop leaves no datagram much older than the step. Once a queue has lasted, any other is part of that.
+        let is_behind =
+            own_queue.if_long() > if swamp.is_short_of_time(now) { Duration::ZERO } else { elapsed * 3 / 2 };
+        let was_working = is_behind || swamp.has_left_any();
+        controller.note_step(now, if was_working { STEP } else { elapsed.saturating_sub(*rest) });
+        swamp.end_step(now, (!controller.has_just_stopped()).then_some(elapsed), own_queue);
+        let records = Records { all: counters.records_received, unwanted: counters.records_unwanted };
+        let feeds = self.dormancy.active(&self.feeds).filter(|it| !it.is_over());
+        swamp.review(now, own_queue.wait, records, feeds.map(|it| (it.epoch, it.live_rate())));
     }
 
-    /// In bytes a second, of all epochs together.
-    fn wanted_rate(&self) -> f64 {
-        self.dormancy.active(&self.feeds).map(RemoteEpoch::wanted_rate).sum()
-    }
-
-    fn review_swamp(&mut self, now: Instant, elapsed: Duration, own_queue: OwnQueue, signs: &Signs) {
-        if self.desk.controller.has_just_stopped() {
-            self.desk.swamp.note_stop();
+    fn own_state(&self, now: Instant, own_queue: OwnQueue, signs: &Signs) -> OwnState {
+        let Desk { swamp, hold, unread, .. } = &self.desk;
+        let wanted_rate = || self.dormancy.active(&self.feeds).map(RemoteEpoch::wanted_rate).sum::<f64>();
+        let is_short_of_time = swamp.is_short_of_time(now);
+        OwnState {
+            queue: own_queue.if_lasting(),
+            wait: unread.last_wait(),
+            is_short_of_time,
+            is_held_up: is_short_of_time && hold.bytes() as f64 > wanted_rate() * SMALL_DEBT.as_secs_f64(),
+            has_just_dropped: swamp.has_just_dropped(now),
+            room: swamp.room_to_fetch(own_queue, signs.kept_debtors_rate),
         }
-        let was_off_lanes = self.desk.swamp.keeps_off_lanes();
-        if was_off_lanes {
-            let debt = self.dormancy.active(&self.feeds).map(|it| it.recovery.backlog_bytes()).sum::<f64>();
-            self.desk.swamp.note_debt(now, debt / self.wanted_rate());
-        }
-        let room = self.desk.swamp.review(now, elapsed, own_queue, signs.has_large_debt);
-        if room.is_none() && !self.desk.swamp.keeps_off_lanes() {
-            if was_off_lanes {
-                self.desk.controller.make_room_for_lanes();
-            }
-            return self.desk.controller.most_speed = f64::INFINITY;
-        }
-        let wanted = self.wanted_rate();
-        let unit = wanted / signs.divisor.max(1.0);
-        match room {
-            // The path has carried that much once for all who share it, and not once for each.
-            Some(Room::AtLeast(rate)) => self.desk.controller.begin_at(now, rate / wanted),
-            Some(Room::AtMost(rate)) => self.desk.controller.ease_towards(rate / unit),
-            None => {}
-        }
-        self.desk.controller.most_speed = self.desk.swamp.most_fetched().map_or(f64::INFINITY, |rate| rate / unit);
     }
 
     fn review_width(&mut self, now: Instant, elapsed: Duration, rest: Duration, read: Listened) {

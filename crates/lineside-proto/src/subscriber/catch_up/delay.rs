@@ -70,8 +70,8 @@ pub struct Delay {
     most: i64,
     jitter: Jitter,
     pub stalls: SendStalls,
-    /// Packets wait for a link that the bus could fill, or many are lost. Any delay may then be of the bus's making.
-    pub is_narrow: bool,
+    /// Packets wait for a link that the bus could fill, or that a crowd's catch-up has. Any delay may then be of the bus's making.
+    pub is_full_link: bool,
     overflow: Overflow,
     is_overflowing: bool,
     pub delay: Duration,
@@ -111,7 +111,7 @@ impl Delay {
             most: i64::MIN,
             jitter: Jitter::default(),
             stalls: SendStalls::default(),
-            is_narrow: false,
+            is_full_link: false,
             overflow: Overflow::default(),
             is_overflowing: false,
             delay: Duration::ZERO,
@@ -165,7 +165,7 @@ impl Delay {
 
     /// How late packets may be with no queue that would yield to anything.
     pub fn jitter(&self) -> Duration {
-        if self.is_narrow || self.is_overflowing { Duration::ZERO } else { self.jitter.get() }
+        if self.is_full_link || self.is_overflowing { Duration::ZERO } else { self.jitter.get() }
     }
 
     pub fn queue(&self) -> Duration {

@@ -1,7 +1,7 @@
 //! When a desk gives up a debt that it can never pay.
 //!
 //! A desk that keeps all its live data has a debt that only shrinks, and at worst expires. One whose reorder buffer is
-//! full, or that has left its lanes for want of CPU, must fetch live data too. If it cannot fetch faster than the feed,
+//! full, or that has left the epoch's lanes for want of CPU, must fetch live data too. If it cannot fetch faster than the feed,
 //! it stays a whole window behind for good, and still loses messages.
 //!
 //! To skip messages that could be repaired is the last resort. So it first loses at the window's edge for a whole window,
@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use crate::Instant;
 use crate::time::ms;
+use crate::tuning::USUAL_AFTER;
 
 /// A stream that lags by this part of the window is at its edge.
 const EDGE: f64 = 0.9;
@@ -19,9 +20,10 @@ const EDGE: f64 = 0.9;
 /// of the window.
 const LONGEST_PAUSE: f64 = 0.5;
 
-/// Once it has given a debt up, it lets no other grow older than this, until it has done without for the second time.
+/// Once it has given a debt up, it lets no other grow older than this, until it has done without for the second time. A
+/// longer pause would end the run of losses that allows it to.
 const LONGEST_LAG: Duration = ms(600);
-const LASTS: Duration = ms(2000);
+const LASTS: Duration = ms(1000);
 
 /// What a review has found.
 #[derive(Debug, Clone, Copy)]
@@ -64,11 +66,13 @@ impl Shedding {
         }
         let is_stuck = now < self.loses_until.min(self.renews_until);
         self.stuck_since = is_stuck.then(|| self.stuck_since.unwrap_or(now));
-        // A desk that has lost nothing in this step may be leaving the edge by itself.
-        let is_hopeless = self.stuck_since.is_some_and(|at| now - at > window) && self.loses_until == now + pause;
+        // A desk that has lost nothing in this step may be leaving the edge by itself. Its application may have had the first
+        // notice a long turn late, and is promised a whole window of them.
+        let is_hopeless =
+            self.stuck_since.is_some_and(|at| now - at > window + USUAL_AFTER) && self.loses_until == now + pause;
         let sheds = is_hopeless || (now < self.sheds_until && is_off_lanes && lag > LONGEST_LAG);
         if sheds {
-            (self.sheds_until, self.loses_until) = (now + LASTS, now);
+            (self.sheds_until, self.loses_until) = (now + pause.clamp(LASTS, LASTS * 2), now);
         }
         sheds
     }

@@ -14,6 +14,8 @@ pub struct Signs {
     pub is_reordered: bool,
     /// So many desks are fetching, whose speeds this one cannot see.
     pub askers: u16,
+    /// Some publisher is in congestion mode, and has several listeners, who may share this desk's link.
+    pub is_room_scarce: bool,
     /// How many times shorter the window is than one that leaves no hurry.
     pub haste: f64,
     /// The rest are of those that are being fetched from.
@@ -21,6 +23,8 @@ pub struct Signs {
     /// The publisher has had time to pay, and has not finished.
     pub is_unmet: bool,
     pub has_large_debt: bool,
+    /// The bytes a second of the feeds with large debts whose lanes the desk has not left.
+    pub kept_debtors_rate: f64,
     /// Some hole has been asked for in vain for several steps, so however small the debt, its share of the speed is too little.
     pub has_waited_long: bool,
     pub queue: Duration,
@@ -33,10 +37,38 @@ pub struct Signs {
     pub carried: f64,
     /// What the publisher divides the speed by, because others are sent replays too.
     pub divisor: f64,
-    /// The speed that would pay a debt in time, if its link is known to have room for that.
-    pub floor: f64,
-    /// The speed that would pay a debt in time. It is zero behind a link that is known to be narrow.
+    /// The speed that would pay a debt in time: on a path that shows no narrow link, and on one whose link has room for that.
     pub needed: f64,
+    pub needed_with_room: f64,
     /// The speed of desks that may share its link, and can see more of it.
     pub ceiling: Option<f64>,
+    pub own: OwnState,
+}
+
+/// What a step has shown of the desk's own sockets and core.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct OwnState {
+    /// A queue that has lasted in its sockets, and the longest that any datagram has waited there.
+    pub queue: Duration,
+    pub wait: Duration,
+    /// It has lately had such a queue.
+    pub is_short_of_time: bool,
+    /// It also holds much behind gaps.
+    pub is_held_up: bool,
+    /// Its socket overflowed a moment ago.
+    pub has_just_dropped: bool,
+    /// Present if it has left some lanes: the speed at which its core has room to fetch.
+    pub room: Option<f64>,
+}
+
+/// What one feed's path says of the speed at which that feed is fetched.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Leeway {
+    Usual,
+    /// Stalls have shown the path to have room.
+    Ample,
+    /// The desk cannot see a full link, and healthier desks are short of room.
+    Scant,
+    /// The desk has left its lanes. The debts of other feeds come first, since live data waits behind those.
+    Left,
 }

@@ -1,233 +1,203 @@
-//! Whether a desk that is running is sent more than it can read.
+//! Whether a desk is sent more than it can read, and whose lanes it then does without.
 //!
-//! Datagrams then wait ever longer to be handled, until its socket drops packets all over the feed. What it does read waits
-//! behind those holes, and the kernel's work for the rest comes out of the same core. So it leaves its lanes, and fetches
-//! in order until it has caught up. What it read meanwhile is a speed that both its path and its core have room for.
+//! Datagrams wait ever longer to be handled, until its socket drops packets all over its feeds. All that it reads would then
+//! wait behind those holes. So as a last resort it leaves the lanes of just enough publishers, and the rest stay whole. Every
+//! desk takes publishers in the same order, so that overloaded desks lack the same messages.
+//!
+//! What it has left is a backlog like any other. Nothing here makes it fetch that any faster.
 
 use std::time::Duration;
 
 use super::OwnQueue;
-use crate::Instant;
-use crate::tuning::{CUT, HEAVY_LOSS, LIMIT_LASTS, STANDING_QUEUE, USUAL_AFTER};
+use crate::tuning::{HEAVY_LOSS, LIMIT_LASTS, USUAL_AFTER};
+use crate::{Epoch, Instant};
 
-/// A desk that is this far behind in its own sockets, and still losing ground, leaves its lanes before anything overflows.
+/// A desk that is this far behind in its own sockets, and still losing ground, leaves lanes before anything overflows.
 const LONGEST_OWN_QUEUE: Duration = Duration::from_secs(1);
 
-/// A desk that is still overloaded has a large debt again this long after it has given one up.
-const SHED_FOR: Duration = Duration::from_millis(400);
+/// The lanes that it keeps may take this part of what it can handle. The rest drains its queue.
+const FULLEST: f64 = 0.9;
 
-/// A desk that only fetches is always some heartbeats and requests behind, which with many streams is no small debt. So it
-/// goes back to its lanes once it has stayed within this much of its feeds for as long.
-const NEARLY_CURRENT: Duration = Duration::from_millis(500);
-
-/// It also goes back if fetches bring far less than they did for this long. A publisher's stall is shorter.
-const FETCHES_JUDGED_OVER: Duration = Duration::from_secs(2);
-
-/// A desk that is off its lanes aims for a queue this long in its own sockets, so that it never waits for work.
-const WANTED_QUEUE: Duration = Duration::from_millis(40);
-
-/// It asks for so much less than it handles that the rest of a longer one is gone in this time, but for at least the second part.
-const DRAINS_IN: Duration = Duration::from_millis(400);
-const LEAST_SHARE: f64 = 0.5;
-
-/// While it has no queue, what it may ask for grows by this part in each step.
-const GROWTH: f64 = 0.1;
+/// The records that a desk has read since it was born.
+#[derive(Debug, Default, Clone, Copy)]
+pub struct Records {
+    pub all: u64,
+    pub unwanted: u64,
+}
 
 #[derive(Debug, Default, Clone, Copy)]
-struct Tally {
+struct Period {
     time: Duration,
     read: f64,
     read_bytes: f64,
     dropped: f64,
-    /// For how long a queue stood in its own sockets.
-    queued_for: Duration,
+    /// For how long its sockets were never empty.
+    busy_for: Duration,
 }
 
-impl Tally {
-    fn bytes_per_second(self) -> f64 {
-        self.read_bytes / self.time.as_secs_f64()
-    }
-
-    fn followed_by(self, next: Self) -> Self {
-        Self {
-            time: self.time + next.time,
-            read: self.read + next.read,
-            read_bytes: self.read_bytes + next.read_bytes,
-            dropped: self.dropped + next.dropped,
-            queued_for: self.queued_for + next.queued_for,
-        }
-    }
-
-    fn had_queue(self) -> bool {
-        self.queued_for > self.time / 4
-    }
-
-    fn is_heavy(self) -> bool {
-        self.dropped > (self.read + self.dropped) * HEAVY_LOSS
-    }
-}
-
-/// For catching up, in bytes a second.
-#[derive(Debug, Clone, Copy)]
-pub enum Room {
-    AtLeast(f64),
-    AtMost(f64),
-}
-
+/// Rates are in bytes a second, of wanted messages.
 #[derive(Debug, Default)]
 pub struct Swamp {
-    step: Tally,
-    /// Of the latest steps, if the socket overflowed in each or the desk is off its lanes.
-    spell: Tally,
-    /// While a queue stands in its own sockets: the steps since that began, and how long it was then.
-    queued: Option<(Tally, Duration)>,
-    /// Until then the last overflow counts as recent.
-    lasts_until: Instant,
-    /// The same for the last queue that outlasted a step.
+    period: Period,
+    /// As the period began.
+    first_wait: Duration,
+    records: Records,
+    /// It fell further behind in the period before.
+    was_losing_ground: bool,
+    /// Its socket has overflowed in this step.
+    has_dropped: bool,
+    /// Until then the last overflow counts as recent: if the desk was running, and whatever the cause.
+    overflowed_until: Instant,
+    dropped_until: Instant,
+    /// When its own queue was last long, and until when one that outlasted a step is remembered.
+    queued_at: Instant,
     is_short_until: Instant,
-    /// Present while it is off its lanes: the bytes a second that it had been reading.
-    read_on_lanes: Option<f64>,
-    /// The bytes a second that it has read in the last few steps off them.
-    fetched: f64,
-    /// The most that it may ask for there.
-    most_fetched: f64,
-    /// It has left its lanes with a long queue. Its debt shows only after that has been handled, and by this time.
-    empties_until: Instant,
-    /// It has given up its debt, so until then neither a small one nor a lull shows that it should rejoin its lanes.
-    shed_until: Instant,
-    /// When it last had a longer debt than [`NEARLY_CURRENT`], or might have had if it had given none up.
-    far_behind_at: Instant,
-    /// Fetching brought far less than that, so until then it stays on them.
-    stays_until: Instant,
+    /// The bytes that it has handled since it began to fall behind, and in what time.
+    spell: (f64, Duration),
+    /// The rate that it is known to be able to handle.
+    capacity: f64,
+    /// The epochs whose lanes it has left, ascending.
+    left: Vec<Epoch>,
+    left_rate: f64,
+    kept_rate: f64,
 }
 
 impl Swamp {
     #[inline]
     pub fn note_datagram(&mut self, bytes: usize) {
-        self.step.read += 1.0;
-        self.step.read_bytes += bytes as f64;
+        self.period.read += 1.0;
+        self.period.read_bytes += bytes as f64;
     }
 
     pub fn note_overflow(&mut self, datagrams: u64) {
-        self.step.dropped += datagrams as f64;
+        self.period.dropped += datagrams as f64;
+        self.has_dropped |= datagrams > 0;
     }
 
-    /// The process was not running, which is all that this step's overflow shows.
-    pub fn note_stop(&mut self) {
-        (self.step, self.spell, self.queued) = Default::default();
+    pub fn has_left(&self, epoch: Epoch) -> bool {
+        self.left.binary_search(&epoch).is_ok()
     }
 
-    pub fn note_shedding(&mut self, now: Instant) {
-        (self.shed_until, self.far_behind_at) = (now + SHED_FOR, now + LIMIT_LASTS);
+    pub fn has_left_any(&self) -> bool {
+        !self.left.is_empty()
     }
 
-    pub fn keeps_off_lanes(&self) -> bool {
-        self.read_on_lanes.is_some()
-    }
-
-    /// In bytes a second, while it is off its lanes.
-    pub fn most_fetched(&self) -> Option<f64> {
-        self.keeps_off_lanes().then_some(self.most_fetched)
+    /// It is then sent only what it asks for.
+    pub fn has_left_all(&self) -> bool {
+        self.has_left_any() && self.kept_rate < 1.0
     }
 
     /// Whether a queue has lately lasted in its own sockets.
-    pub fn is_short_of_time(&mut self, now: Instant, own_queue: OwnQueue) -> bool {
-        if !own_queue.if_lasting().is_zero() {
-            self.is_short_until = now + LIMIT_LASTS;
-        }
+    pub fn is_short_of_time(&self, now: Instant) -> bool {
         now < self.is_short_until
     }
 
+    /// Whether its socket has lately overflowed while it was running.
     pub fn has_overflowed_lately(&self, now: Instant) -> bool {
-        now < self.lasts_until
+        now < self.overflowed_until
     }
 
-    /// While it is off its lanes: it lacks so many seconds of its feeds.
-    pub fn note_debt(&mut self, now: Instant, seconds: f64) {
-        if seconds > NEARLY_CURRENT.as_secs_f64() || now < self.empties_until {
-            self.far_behind_at = self.far_behind_at.max(now);
-        }
+    /// Whether its socket overflowed a moment ago, if only during a stop.
+    pub fn has_just_dropped(&self, now: Instant) -> bool {
+        now < self.dropped_until
     }
 
-    /// Ends a step.
-    pub fn review(&mut self, now: Instant, time: Duration, own_queue: OwnQueue, has_large_debt: bool) -> Option<Room> {
-        let queued_for = if own_queue.wait > STANDING_QUEUE * 2 { time } else { Duration::ZERO };
-        let step = Tally { time, queued_for, ..std::mem::take(&mut self.step) };
-        self.steer(step, own_queue.wait);
-        let own_queue = own_queue.if_long();
-        if step.dropped > 0.0 {
-            self.lasts_until = now + LIMIT_LASTS;
+    /// If it has left any lanes, the speed at which its core has room to fetch: the feeds that it has kept if it owes much of
+    /// some, with this rate, and otherwise the rest. At that speed a queue of about 50 ms stands, so it never waits for work.
+    pub fn room_to_fetch(&self, own_queue: OwnQueue, kept_debtors_rate: f64) -> Option<f64> {
+        let share = 1.0 / FULLEST - own_queue.wait.div_duration_f64(LONGEST_OWN_QUEUE / 2);
+        let rate = if kept_debtors_rate > 0.0 { kept_debtors_rate } else { self.left_rate };
+        self.has_left_any().then(|| (self.capacity * share - self.kept_rate) / rate.max(1.0))
+    }
+
+    /// Ends a step, in which the desk ran for `time`, or was stopped.
+    pub fn end_step(&mut self, now: Instant, time: Option<Duration>, own_queue: OwnQueue) {
+        let has_dropped = std::mem::take(&mut self.has_dropped);
+        if has_dropped {
+            self.dropped_until = now + USUAL_AFTER * 2;
         }
-        let (before, first_queue) = self.queued.take().unwrap_or((Tally::default(), own_queue));
-        let queued = before.followed_by(step);
-        self.queued = (!own_queue.is_zero()).then_some((queued, first_queue));
-        // What a pause has left in the socket is old too, but ever less so.
-        let is_losing_ground = queued.time >= USUAL_AFTER && own_queue > first_queue.max(LONGEST_OWN_QUEUE);
-        let (may_leave, is_emptying) = (now >= self.stays_until, now < self.empties_until);
-        if (is_losing_ground && may_leave) || (is_emptying && !own_queue.is_zero()) {
-            // By the time that the queue has gone, this rate allows for both reading and handling.
-            (self.read_on_lanes, self.spell) = (Some(queued.bytes_per_second()), Tally::default());
-            self.empties_until = now + USUAL_AFTER;
-            return None;
+        let Some(time) = time else { return (self.period, self.was_losing_ground) = Default::default() };
+        if has_dropped {
+            self.overflowed_until = now + LIMIT_LASTS;
         }
-        match self.read_on_lanes {
-            Some(_) if is_emptying && !has_large_debt => None,
-            Some(on_lanes) if is_emptying => {
-                self.empties_until = now;
-                Some(Room::AtLeast(on_lanes))
-            }
-            Some(_) if now < self.shed_until => {
-                self.spell = Tally::default();
-                (!step.had_queue()).then_some(Room::AtLeast(self.fetched))
-            }
-            Some(on_lanes) if has_large_debt && now - self.far_behind_at < NEARLY_CURRENT => {
-                self.review_off_lanes(now, step, on_lanes)
-            }
-            Some(_) => {
-                (self.read_on_lanes, self.spell) = Default::default();
-                None
-            }
-            None => self.review_on_lanes(now, step, has_large_debt && may_leave),
+        self.period.time += time;
+        if !own_queue.wait.is_zero() {
+            self.period.busy_for += time;
+        }
+        if !own_queue.if_long().is_zero() {
+            self.queued_at = now;
+        }
+        if !own_queue.if_lasting().is_zero() {
+            self.is_short_until = now + LIMIT_LASTS;
         }
     }
 
-    /// Its own queue is known exactly, and so is the rate at which that is served. So there is no limit to search for.
-    fn steer(&mut self, step: Tally, wait: Duration) {
-        if step.time.is_zero() {
+    /// Leaves lanes or goes back to them, if a period has ended. `feeds` has the rate of each epoch.
+    pub fn review(
+        &mut self,
+        now: Instant,
+        wait: Duration,
+        records: Records,
+        feeds: impl Iterator<Item = (Epoch, f64)>,
+    ) {
+        if self.period.time < USUAL_AFTER {
             return;
         }
-        self.fetched += (step.bytes_per_second() - self.fetched) * step.time.div_duration_f64(USUAL_AFTER).min(1.0);
-        self.most_fetched = match wait.checked_sub(WANTED_QUEUE) {
-            Some(excess) => self.fetched * (1.0 - excess.div_duration_f64(DRAINS_IN)).max(LEAST_SHARE),
-            None if self.keeps_off_lanes() => {
-                self.most_fetched.max(self.fetched) * (1.0 + GROWTH * (1.0 - wait.div_duration_f64(WANTED_QUEUE)))
-            }
-            None => self.fetched,
+        let (period, before) = (std::mem::take(&mut self.period), std::mem::replace(&mut self.records, records));
+        let unwanted = (records.unwanted - before.unwanted) as f64 / (records.all - before.all).max(1) as f64;
+        let bytes = period.read_bytes * (1.0 - unwanted);
+        self.measure_capacity(now, bytes, period.time);
+        let is_overloaded = self.judge_overload(period, wait);
+        if !is_overloaded && !self.has_left_any() {
+            return;
+        }
+        let mut feeds = Vec::from_iter(feeds);
+        feeds.sort_unstable_by_key(|it| it.0);
+        let (mut left, kept): (Vec<_>, Vec<_>) = feeds.into_iter().partition(|it| self.has_left(it.0));
+        let sum = |feeds: &[(Epoch, f64)]| feeds.iter().map(|it| it.1).sum::<f64>();
+        let whole_rate = sum(&left) + sum(&kept);
+        if is_overloaded {
+            // The desk seems slower than it is while it reads ahead, so each period goes only half way.
+            left.extend(beyond(f64::midpoint(sum(&kept), bytes / period.time.as_secs_f64()) * FULLEST, &kept));
+        } else {
+            left = beyond(self.capacity * FULLEST - sum(&kept), &left);
+        }
+        (self.left_rate, self.kept_rate) = (sum(&left), whole_rate - sum(&left));
+        self.left = left.into_iter().map(|it| it.0).collect();
+        self.left.sort_unstable();
+    }
+
+    /// One period alone may have held a burst. What a pause has left in the socket is old too, but ever less so.
+    fn judge_overload(&mut self, period: Period, wait: Duration) -> bool {
+        let overflows = period.dropped > (period.read + period.dropped) * HEAVY_LOSS;
+        let has_grown = wait > std::mem::replace(&mut self.first_wait, wait);
+        let is_losing_ground = period.busy_for > period.time * 3 / 4 && (overflows || has_grown);
+        let was_losing_ground = std::mem::replace(&mut self.was_losing_ground, is_losing_ground);
+        was_losing_ground && is_losing_ground && (overflows || wait > LONGEST_OWN_QUEUE)
+    }
+
+    /// A desk that is behind reads ahead first, and handles datagrams in the time that is left. So it seems slow while its
+    /// queue grows, and quick while that drains. Only the mean of the whole spell is sure.
+    fn measure_capacity(&mut self, now: Instant, bytes: f64, time: Duration) {
+        let (earlier_bytes, earlier_time) = std::mem::take(&mut self.spell);
+        self.capacity = if now - self.queued_at < time {
+            self.spell = (earlier_bytes + bytes, earlier_time + time);
+            self.spell.0 / self.spell.1.as_secs_f64()
+        } else if now - self.queued_at > LIMIT_LASTS / 2 {
+            // Fetches do not fill its core, so only lanes can show what that has room for.
+            f64::INFINITY
+        } else {
+            self.capacity.max(bytes / time.as_secs_f64())
         };
     }
+}
 
-    fn review_on_lanes(&mut self, now: Instant, step: Tally, may_leave: bool) -> Option<Room> {
-        let before = std::mem::take(&mut self.spell);
-        if step.dropped == 0.0 {
-            return (before.dropped > 0.0)
-                .then(|| Room::AtLeast(before.bytes_per_second() * CUT - step.bytes_per_second()));
-        }
-        let spell = before.followed_by(step);
-        if spell.time < USUAL_AFTER {
-            self.spell = spell;
-        } else if spell.is_heavy() && may_leave {
-            (self.read_on_lanes, self.far_behind_at) = (Some(spell.bytes_per_second()), now + LIMIT_LASTS);
-        }
-        self.read_on_lanes.map(Room::AtLeast)
-    }
-
-    fn review_off_lanes(&mut self, now: Instant, step: Tally, on_lanes: f64) -> Option<Room> {
-        let spell = std::mem::take(&mut self.spell).followed_by(step);
-        if spell.time < FETCHES_JUDGED_OVER {
-            self.spell = spell;
-        } else if spell.bytes_per_second() < on_lanes * CUT && !spell.is_heavy() && !spell.had_queue() {
-            (self.read_on_lanes, self.stays_until) = (None, now + LIMIT_LASTS);
-        }
-        step.is_heavy().then(|| Room::AtMost(step.bytes_per_second()))
-    }
+/// The feeds that do not fit in so much room, if each that does is given its place in turn.
+fn beyond(mut room: f64, feeds: &[(Epoch, f64)]) -> Vec<(Epoch, f64)> {
+    let does_not_fit = |&(_, rate): &(Epoch, f64)| {
+        let fits = rate <= room;
+        room -= if fits { rate } else { 0.0 };
+        !fits
+    };
+    feeds.iter().copied().filter(does_not_fit).collect()
 }

@@ -48,15 +48,16 @@ impl RemoteEpoch {
             self.live.calm.forget_depth();
         }
         let debt = self.recovery.backlog_bytes();
-        self.recovery.catch_up.note_room(now, desk.width.bottleneck.room(), debt);
         let only_stalls = desk.width.only_stalls(now);
+        self.recovery.catch_up.note_room(now, desk.width.bottleneck.room(), only_stalls);
         self.live.backoff.answers = only_stalls.then(|| self.live.backoff.answers.unwrap_or_default());
         let may_be_full = desk.controller.is_surely_full(now)
             || desk.controller.runs_in_fits()
             || desk.swamp.has_overflowed_lately(now)
-            || desk.swamp.keeps_off_lanes();
+            || desk.swamp.has_left_any();
         self.recovery.catch_up.note_stalls(now, only_stalls, may_be_full);
         self.recovery.catch_up.depth = self.live.calm.depth().get();
+        self.recovery.catch_up.is_off_lanes = desk.swamp.has_left(self.epoch);
         self.recovery.catch_up.lacks_multicast = self.path.needs().lacks_multicast;
         if self.recovery.catch_up.review_delay(now, &desk.controller, signs) {
             self.live.calm.start_afresh(now);
@@ -99,6 +100,11 @@ impl RemoteEpoch {
         self.recovery.catch_up.wanted_rate.max(LEAST_FEED)
     }
 
+    /// The bytes a second of the wanted messages that it is publishing.
+    pub fn live_rate(&self) -> f64 {
+        self.streams.messages_per_second().max(0.0) * self.recovery.message_bytes
+    }
+
     /// Of all its messages, wanted or not.
     pub fn bytes_per_second(&self) -> f64 {
         self.streams.routes().total_rate() * self.recovery.message_bytes
@@ -138,10 +144,9 @@ impl RemoteEpoch {
         let may_shed = self.recovery.catch_up.has_large_debt && !self.liveness.is_silent() && !self.survey.is_merged;
         let lag = if may_shed { self.streams.lag_of_backlogs(self.contact.uptime_at(now)) } else { Duration::ZERO };
         let (window, unheld) = (self.liveness.window(), desk.counters.records_unheld);
-        let plight = Plight { lag, window, unheld, is_off_lanes: desk.swamp.keeps_off_lanes() };
+        let plight = Plight { lag, window, unheld, is_off_lanes: desk.swamp.has_left(self.epoch) };
         if self.recovery.shedding.review(now, plight, || self.streams.count_expired()) {
             self.streams.shed_backlogs(&mut desk.sink());
-            desk.swamp.note_shedding(now);
             self.recovery.catch_up.hurry(now);
         }
     }
@@ -189,6 +194,17 @@ impl RemoteEpoch {
         self.recovery.backlog_bytes() <= BASE_DATAGRAM as f64
     }
 
+    /// A request takes a round trip of the window, and any change of speed another.
+    fn is_new_debt_at_the_edge(&mut self, now: Instant, was_fetching: bool) -> bool {
+        let round_trip = self.contact.last_trip;
+        if was_fetching && self.recovery.catch_up.fetching_for(now) + STEP * 4 >= round_trip {
+            return false;
+        }
+        self.reckon_debt(now);
+        let in_transit = (round_trip * 2).div_duration_f64(self.liveness.window());
+        self.recovery.catch_up.needed_speed(self.recovery.backlog_bytes()) + in_transit > AT_THE_EDGE
+    }
+
     pub(super) fn space_fetches(&mut self) {
         let least = if self.recovery.is_slight { STEP } else { Duration::ZERO };
         self.recovery.catch_up.asked_spacing = self.contact.pace.spacing().max(least);
@@ -220,15 +236,9 @@ impl RemoteEpoch {
         {
             lacking.iter_mut().for_each(|(_, until)| *until = Position::END);
         }
-        // A request takes a round trip of the window, and any change of speed another.
-        let round_trip = self.contact.last_trip;
-        let is_new = !was_fetching || self.recovery.catch_up.fetching_for(now) + STEP * 4 < round_trip;
-        if is_new && !lacking.is_empty() && !self.live.is_cheapest() {
-            self.reckon_debt(now);
-            let in_transit = (round_trip * 2).div_duration_f64(self.liveness.window());
-            if self.recovery.catch_up.needed_speed(self.recovery.backlog_bytes()) + in_transit > AT_THE_EDGE {
-                desk.controller.outrun_the_edge(now, self.recovery.catch_up.delay.mean_wait);
-            }
+        if !lacking.is_empty() && !self.live.is_cheapest() {
+            let is_at_the_edge = self.is_new_debt_at_the_edge(now, was_fetching);
+            desk.controller.skip_slow_start(now, is_at_the_edge, self.recovery.catch_up.delay.mean_wait);
         }
         // A long round trip slows a backlog's start, and may have been measured in the queue that caused it.
         if !was_fetching && !lacking.is_empty() && self.contact.round_trip() > STEP * 4 {
@@ -236,9 +246,6 @@ impl RemoteEpoch {
             if !self.recovery.catch_up.is_small(self.recovery.backlog_bytes()) {
                 self.contact.measure_afresh(now);
             }
-        }
-        if desk.controller.runs_in_fits() && !lacking.is_empty() && !self.live.is_cheapest() {
-            desk.controller.make_up_for_stops(now, self.recovery.catch_up.delay.mean_wait);
         }
         let shadows = lacking.iter().map(|&(stream, _)| self.streams.shadow_of(stream));
         let mut shadows: Vec<_> = shadows.filter(|&shadow| desk.groups.can_join_as_shadow(shadow)).collect();

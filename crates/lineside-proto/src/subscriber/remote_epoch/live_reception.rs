@@ -161,7 +161,12 @@ impl LiveReception {
         if recovery.has_queue() {
             self.calm.note_queue(now);
         }
-        if controller.loss.is_heavy() || (self.step.is_longest() && controller.is_in_policed_crowd(now)) {
+        // Catch-up keeps a queue too short to show on a thin feed, and a repair for each desk would take its room.
+        let is_filled_by_catch_up = self.is_cheapest() && recovery.has_queue() && controller.are_shadows_in_use();
+        if is_filled_by_catch_up
+            || controller.loss.is_heavy()
+            || (self.step.is_longest() && controller.is_in_policed_crowd(now))
+        {
             self.calm.note_trouble(now, &mut desk.rng);
         }
         // Catch-up gives way to a queue, so one that outlasts it is the lanes' own.
@@ -173,11 +178,13 @@ impl LiveReception {
         let is_starved = recovery.catch_up.is_fetching() && controller.is_congested(now) && controller.speed() < needed;
         // Quick lanes would leave a crowd that keeps meeting a policer no room at all.
         let is_policed = controller.is_in_policed_crowd(now) && controller.is_congested(now);
+        // It has kept only as many lanes as it can read at their present price.
+        let is_overloaded = desk.swamp.has_left_any() && !recovery.catch_up.is_off_lanes;
         let symptoms = Symptoms {
             step: self.step,
-            is_mild: self.is_mild,
+            is_mild: self.is_mild && !is_overloaded,
             is_making_up: self.is_making_up,
-            is_congested: self.calm.is_congested(now),
+            is_congested: self.calm.is_congested(now) || is_overloaded,
             is_starved: is_starved || is_policed,
             loss: controller.loss.recent(),
             has_backlog: recovery.catch_up.has_large_debt

@@ -122,7 +122,7 @@ impl RemoteEpoch {
     }
 
     fn next_request(&mut self, now: Instant, desk: &mut Desk, buffer: &mut [u8]) -> Option<(usize, Purpose)> {
-        if !self.is_over() && !desk.swamp.keeps_off_lanes() && std::mem::take(&mut self.streams.needs_tuning) {
+        if !self.is_over() && !desk.swamp.has_left(self.epoch) && std::mem::take(&mut self.streams.needs_tuning) {
             let mut groups = self.streams.lanes_wanted();
             groups.retain(|&group| desk.groups.is_lane(group));
             self.live.tuned_at = now;

@@ -124,7 +124,7 @@ impl RemoteEpoch {
         if lacks_forecast || (is_crowded_out && self.recovery.catch_up.fetching_for(now) > self.liveness.window() / 2) {
             desk.makes_room_until = now + STEP * 2;
         }
-        if is_crowded_out || now < desk.makes_room_until || desk.swamp.keeps_off_lanes() {
+        if is_crowded_out || now < desk.makes_room_until || desk.swamp.has_left(self.epoch) {
             self.live.lanes.leave_all(&mut desk.groups);
             self.live.tuned_at = now;
         }
