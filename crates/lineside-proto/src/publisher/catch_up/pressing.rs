@@ -1,9 +1,9 @@
 //! The holes in a large debt that are served as small debts are, ahead of the rest. Holes are given in order.
 
-use crate::Instant;
 use crate::publisher::window::Window;
 use crate::tuning::LANE_MEMORY;
 use crate::wire::Want;
+use crate::{Instant, Position};
 
 /// A hole is about to expire in the last of so many parts of the window.
 const LAST_PART: u32 = 10;
@@ -34,11 +34,15 @@ pub(super) fn about_to_expire(now: Instant, holes: &[Want], debt_bytes: f64, win
         let front = holes.iter().max_by_key(|it| it.until.seq - it.from.seq).map_or(now, at);
         let is_late =
             move |it: &Want| front - at(it) > LANE_MEMORY && now - at(it) > window.length - window.length / LAST_PART;
-        // A long hole is a backlog of its own, and no miss.
-        let is_short = move |it: &Want| at(&Want { from: it.until, ..*it }) - at(it) < window.length / LAST_PART;
-        holes.iter().copied().take_while(is_late).filter(is_short)
+        holes.iter().copied().take_while(is_late).filter(|it| !is_long(now, it, window))
     }));
     if bytes_in(&missed, window) < debt_bytes * MOST_PRESSING { missed } else { Vec::new() }
+}
+
+/// A long hole is a backlog of its own, and no miss.
+pub(super) fn is_long(now: Instant, hole: &Want, window: &Window) -> bool {
+    let at = |position: Position| window.published_at(hole.stream, position.seq).unwrap_or(now);
+    at(hole.until) - at(hole.from) >= window.length / LAST_PART
 }
 
 fn bytes_in(holes: &[Want], window: &Window) -> f64 {
