@@ -24,6 +24,7 @@ A superseded entry says so in its first line. [Bugs](bugs/README.md) have a file
 | [The first messages](first-messages.md) | What deleting the wait for a crowd to join gains, and what it costs on full cores |
 | [Lanes that mend through stalls](lanes-through-stalls.md) | Why a crowd behind a starved relay collapsed, and how its losses now stay coded |
 | [Recovery under overload](recovery-under-overload.md) | What feeds the collapse, what has been tried, and what to try next |
+| [Overloaded desks, and one owner for the catch-up rate](one-owner-for-the-catch-up-rate.md) | A desk leaves only the lanes that it must, and repairs give way to a backlog that is at risk |
 | [A thousand desks on many machines](a-thousand-desks.md), [on one](a-thousand-desks-on-one-machine.md), and [their start](the-start-of-a-thousand-desks.md) | What still stands between Lineside and its goal |
 
 ## The rest of today's design
