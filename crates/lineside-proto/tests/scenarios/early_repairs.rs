@@ -75,3 +75,24 @@ fn parity_passes_a_backlog_only_if_it_mixes_nothing_that_is_in_there() {
     assert_eq!(bus.account(desk, feed, "a"), [Told::Got(feed, 1..=11)]);
     assert_eq!(bus.subscriber(desk).0.counters().packets_missed, 1);
 }
+
+#[test]
+fn a_desk_that_asks_late_for_what_another_once_lost_is_answered_by_unicast() {
+    let (mut bus, feed, late) = Bus::pair();
+    let other = bus.start_subscriber(">");
+    bus.enlarge_socket(late);
+    bus.keep_publishing(feed, "a", 1000, ms(1));
+    bus.run(ms(3000));
+    bus.pause(late);
+    let repairs = bus.net.record(Datagram::is_repair);
+    bus.net.lose_next(2, Purpose::Data);
+    bus.run(ms(100));
+    bus.resume(late);
+    bus.stop_publishing();
+    bus.run(ms(100));
+    assert_eq!(
+        Vec::from_iter(repairs.take().iter().map(|it| (it.to, it.is_multicast))),
+        [(other, false), (late, false)]
+    );
+    bus.assert_got_all(late, feed, "a");
+}

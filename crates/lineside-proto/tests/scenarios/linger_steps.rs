@@ -66,6 +66,27 @@ fn a_short_wait_for_cores_at_two_hosts_costs_other_desks_under_3_ms() {
 }
 
 #[test]
+fn desks_that_are_gaining_on_what_a_stop_has_left_cost_other_desks_nothing() {
+    let (mut bus, _, [_, stopped @ ..]) = busy_bus();
+    stopped.into_iter().for_each(|desk| bus.starve(desk, Duration::from_micros(120)));
+    bus.run(ms(100));
+    stopped.into_iter().for_each(|desk| bus.pause(desk));
+    bus.run(ms(200));
+    stopped.into_iter().for_each(|desk| bus.resume(desk));
+    assert_eq!(steps_during(&mut bus, ms(1500)), [0]);
+}
+
+#[test]
+fn a_long_queue_in_the_desks_own_sockets_is_not_taken_for_a_full_link() {
+    let (mut bus, feed, [_, slow @ ..]) = busy_bus();
+    // These few packets come in pairs, which show that the link is wide. The rest come evenly, as a narrow one would pass them.
+    bus.keep_publishing(feed, "t.busy", 2000, ms(5));
+    bus.run(ms(500));
+    slow.into_iter().for_each(|desk| bus.starve(desk, Duration::from_micros(220)));
+    assert_eq!(steps_during(&mut bus, ms(2000)), [0, 1, 2, 3]);
+}
+
+#[test]
 fn heavy_loss_at_two_hosts_brings_the_longest_step_without_the_others() {
     let (mut bus, _, [_, lossy @ ..]) = busy_bus();
     let mut sent = [0; 2];

@@ -142,7 +142,9 @@ impl LiveReception {
         let is_small = desk.width.bottleneck.bus() <= SMALL_BUS && now >= self.waits_for_itself_until;
         let is_narrow = is_small || desk.width.get() == Width::Filled || desk.width.bottleneck.room().is_some();
         let is_losing = !desk.controller.loss.is_usual() || desk.swamp.has_overflowed_lately(now);
-        let is_short = !is_narrow && !is_losing && recovery.catch_up.delay.queue() < longest_wait;
+        // However long the desk's own queue is, it is no sign of a full link.
+        let on_the_way = recovery.catch_up.delay.queue().saturating_sub(desk.unread.last_wait());
+        let is_short = !is_narrow && !is_losing && on_the_way < longest_wait;
         !self.is_cheapest() && !self.is_making_up && (is_short || recovery.catch_up.has_room)
     }
 
@@ -206,11 +208,13 @@ impl LiveReception {
         catch_up: &mut CatchUp,
         desk: &mut Desk,
     ) {
-        let wait = catch_up.hear(now - desk.idle_wait, sent_at, channel);
-        desk.width.note_wait(wait);
+        let arrived_at = now - desk.idle_wait;
+        let wait = catch_up.hear(arrived_at, sent_at, channel);
+        // Packets that wait in the desk's own sockets came at their publisher's even pace, and would pass for a narrow link's.
+        desk.width.note_wait(wait.saturating_sub(arrived_at - desk.came_at));
         if !matches!(channel, Channel::Unicast) {
             self.multicast_echo = self.multicast_echo.max(sent_at);
-            self.backoff.heard_until = self.backoff.heard_until.max(now - desk.idle_wait - wait);
+            self.backoff.heard_until = self.backoff.heard_until.max(arrived_at - wait);
             let stall = self.stalls.hear(desk.came_at, sent_at);
             self.backoff.is_stalled = !stall.is_zero();
             self.backoff.stall = if self.has_stalled_crowd { stall } else { Duration::ZERO };
@@ -290,6 +294,7 @@ impl LiveReception {
                 catch_up,
                 desk,
             );
+            self.backoff.is_behind = now - desk.came_at > STANDING_QUEUE;
             if is_shadow && matches!(body, Body::Data(_)) {
                 catch_up.fetched_delay.hear(now - desk.idle_wait, header.sent_at, Duration::ZERO);
             }
