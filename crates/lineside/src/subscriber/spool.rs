@@ -27,6 +27,10 @@ const MOST_SPARE_CHUNKS: usize = 8;
 const LONG_BACKLOG: Duration = Duration::from_millis(10);
 const STEADY_WITHIN: Duration = Duration::from_millis(5);
 
+/// While a long backlog is being moved out of the sockets, a turn handles so many batches. With one, the oldest datagram would
+/// grow older for as long as that took.
+const BATCHES_BESIDE_READING: usize = Spooling::MOST_BATCHES / 4;
+
 /// What datagrams are handed to.
 pub(super) trait Handler {
     /// Takes one in its turn, and says whether there is room for more.
@@ -58,6 +62,7 @@ pub(super) struct Spool {
     limit_bytes: usize,
     /// While a backlog is read straight from the sockets: the least that any batch of it has waited.
     least_wait: Option<Duration>,
+    last_wait: Duration,
 }
 
 impl Spool {
@@ -89,7 +94,9 @@ impl Spool {
                 wait = wait.max(read.waited);
                 handler.handle(read, from, bytes)
             })?;
-            let least_wait = self.least_wait.take().map_or(wait, |least| least.min(wait));
+            // A wait that more than doubles from one batch to the next shows a stop in the middle of a read.
+            let has_stopped = wait > std::mem::replace(&mut self.last_wait, wait) * 2;
+            let least_wait = self.least_wait.take().filter(|_| !has_stopped).map_or(wait, |least| least.min(wait));
             if count >= BATCH {
                 self.least_wait = Some(least_wait);
                 let is_gaining = (LONG_BACKLOG..least_wait + STEADY_WITHIN).contains(&wait);
@@ -101,7 +108,9 @@ impl Spool {
         }
         self.least_wait = None;
         let (are_sockets_empty, now) = (self.read_ahead(link, handler)?, clock::now());
-        let count = self.entries.len().min(BATCH);
+        let is_long = self.entries.front().is_some_and(|oldest| now - oldest.came_at >= LONG_BACKLOG);
+        let batches = if is_long && !are_sockets_empty { BATCHES_BESIDE_READING } else { 1 };
+        let count = self.entries.len().min(batches * BATCH);
         for Entry { came_at, from, place, len } in self.entries.drain(..count) {
             if self.start + len > self.chunks[0].len() {
                 recycle(self.chunks.pop_front(), &mut self.spare);
@@ -299,6 +308,27 @@ mod tests {
     fn what_a_stop_has_left_is_not_copied_unless_the_subscriber_is_losing_ground() {
         assert_eq!(most_spooled(Duration::from_millis(190), -10), 0);
         assert!(most_spooled(Duration::from_millis(100), 10) > 10 * BATCH);
+    }
+
+    #[test]
+    fn nor_is_it_copied_if_the_stop_came_in_the_middle_of_a_read() {
+        let waits = (0..).map(|n| Duration::from_millis(if n < BATCH { 20 } else { 200 }));
+        let mut desk = Desk::with_waits(&numbered(1000), waits, 1 << 30);
+        while !desk.take_turn() {
+            assert_eq!(desk.spooled(), 0);
+        }
+    }
+
+    #[test]
+    fn a_long_backlog_is_still_handled_while_it_is_moved_out_of_the_sockets() {
+        let waits = (0..).map(|n| Duration::from_micros(100_000 + n * 100));
+        let mut desk = Desk::with_waits(&numbered(10_000), waits, 1 << 30);
+        while desk.spooled() == 0 {
+            assert!(!desk.take_turn());
+        }
+        let before = desk.handled.len();
+        desk.take_turn();
+        assert_eq!(desk.handled.len() - before, 4 * BATCH);
     }
 
     #[test]
