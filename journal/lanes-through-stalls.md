@@ -31,8 +31,8 @@ To code the catch-up groups would need each desk to keep the messages around its
 | p99 in seconds, and messages lost | Before | After |
 |---|---|---|
 | Small scene, six seeds (not all the same ones) | 2.6, 6.5, 9.4, 9.2, 8.4, 8.5; up to 2,169 | 0.9, 1.0, 0.8, 2.2, 1.5, 1.8; none |
-| 400 desks and four feeds | 3.5, 8.0, 9.7; up to 9,548 | 1.1, 0.4, 1.2; none (the last trial) |
-| 1,000 desks and four feeds | Not run | 1.2, 0.7; none (the last trial) |
+| 400 desks and four feeds | 3.5, 8.0, 9.7; up to 9,548 | 1.0, 0.4, 1.6; none |
+| 1,000 desks and four feeds | Not run | 1.6; none. The last trial had 1.2 and 0.7 |
 | Real: 64 desks, the longest freeze | About 10 s; up to 330 | 1.7, 1.4, 1.4 s; none |
 
 In the small scene, catch-up fell from 0.3 to 1.2 of the data's bytes to 0.04, NAKs from 90,000 to 22,000, and fetches from 28,000 to 4,000.
@@ -86,7 +86,8 @@ The other parts were each added when a trace showed the need, so their figures a
 
 - **The first second.** The publisher learns of the crowd from NAKs that must cross the same relay. In seed 7 of the small scene that took 1.1 s, and the first overflow came sooner, so it was fetched as before, at 0.04 to 0.5 of the feed.
   All the p99s of over 1.5 s have such a start. Desks could assume a crowd until they hear otherwise, but then each lone desk would wait longer after its first stall.
-- **The worst desk** froze for 1.6 to 5.4 s in the small scene, against stalls of up to 0.6 s.
+- **The worst desk** froze for 1.6 to 7.0 s in the small scene, and for 2.0, 1.6 and 8.0 s in the large, against stalls of about 0.6 s at most. The longest each followed such a start.
+  We did not trace them. In the last, about 60 desks stayed on the catch-up groups for seconds, which would fit desks whose fetches are limited to one in 2 s.
 - **Fewer than an eighth of the desks,** such as those of one starved machine, are served by fetches as before.
 
 ## Wrong guesses
