@@ -12,6 +12,8 @@ A rehearsal on 30 machines comes first, with a tenth of the desks. It finds the 
 Where does a message's time go with all 1,080 subscribers, before the work on speed, and again after it? Is the worst desk within three times the worst path, and do publishers send under two bytes for a byte of payload?
 One machine still cannot carry so many desks at a twentieth of the rate. The last table showed relays and publishers' machines mostly idle, so this one uses 48 relays and 20 publishers' machines, in place of 72 and 40.
 
+The simulated relay now passes, so the second set of machines also answers two questions about recovery. Do 1,080 subscribers lose nothing at a tenth of the rate? Do 54 lose nothing at half of it?
+
 ## Before the work on speed, at b7a23f1a
 
 **Both that build and 51845137 lost messages at a twentieth of the rate,** on machines whose hosts took up to 73% of their time. All runs are real, over [the UDP fabric](fabric.md), on 158 of 170 machines, and in this order.
