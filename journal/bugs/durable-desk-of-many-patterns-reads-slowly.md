@@ -2,7 +2,7 @@
 
 **Status:** fixed.
 
-**Found by** a timing of the interfaces, which had not covered backlogs.
+**Found by** a [timing of the interfaces](../timing-the-interfaces.md), which had not covered backlogs.
 
 **How it showed.** With 300 patterns and 300 topics, a desk read a backlog of 100-byte messages at 220,000 to 390,000 a second, on a whole core (real, four runs, at 51845137 and later).
 A full desk is sent 420,000 a second, so it would never have caught up. No such desk was run.
