@@ -110,3 +110,49 @@ These were read by someone who wrote neither.
 - **`a_clock_that_was_put_right_corrects_its_epochs_times_at_the_next_start`** now gives its second start the right time, as its name says. Its assertions are unchanged. It is as strict.
 - **`a_recording_that_begins_late_or_has_a_cut_gives_the_live_values_that_the_recorder_had` is weaker.** It is now an expected failure where the replay has a live value and the recorder had none, in up to 11 seeds of 60. Four show it. Every other difference still fails it.
   The replay behaves as it did. The recorder used to be wrong in the same way, so the two agreed, and only the recorder has been mended. Nobody has tried to mend the replay, and other draws were not run.
+
+## A third check, from b7a23f1a to 3962a591
+
+A model that wrote none of these changes read them, and the changes to the documents. Nothing was run, so the account of each seed is its author's.
+
+### The judge of `lineside-history-sim`
+
+None of the three changes hides a bug that reading could find. The first two lift only the rule `OnDisk`, so the message must still be named in a notice. Each excuse is a little wider than its reason.
+
+| Change | Verdict | The narrowest right rule |
+|---|---|---|
+| In a crash loop, a number need not come if it was first saved after the desk gave it up | **Stricter for feeds, and weaker in two cases.** Ordinary lag no longer excuses a number. But the excuse now reaches plain publishers, and `given_up_at` ignores the stream, so an exact notice excuses the same numbers in the epoch's other streams. It also covers a message that was waiting in memory for the disk, which a history must serve | Apply it only to a feed, and only to a member that first published the number after the desk gave it up |
+| A member owes no number that all its processes had jumped over, unsaved, when the desk gave it up (seed 202589) | **Weaker, and right.** `history.md` says that a range which no member has gets `NoMember` and is not asked for again. No desk can know that a later process will replay it. But the excuse outlives a crash of the desk that undoes the notice, so a desk that resumes may give the number up again though it is on disk by then | Keep `jumped_over` in the `Judge`, which goes back with the bookmark |
+| `knew_before` counts later messages only from an epoch that had published nothing before the missed one (seeds 618, 82417 and 82465) | **Weaker, and right.** The missed epoch was cut off from its birth to its crash, and its folder was never served again. The stand-in's copy was older than that epoch, so nothing that the desk could reach knew of it. It is a gap with no notice, but `history.md` already exempted an epoch that left no mark in the folder. Where epochs do not overlap, the rule is unchanged | Count an overlapping epoch too, if its folder was copied after the missed epoch began |
+
+### Other tests that are weaker
+
+| Test | What is weaker |
+|---|---|
+| `a_starved_crowd_that_is_late_to_join_its_lanes_need_not_fetch_the_first_messages` | It required that the crowd send no request. The wait that ensured this [was deleted](first-messages.md), since a publisher must not wait on receivers. Its two successors keep the loss and the time limit, and add delivery within 300 ms. Nothing now bounds the crowd's requests. On full cores, two real runs of three froze for longer without the wait, and that has no entry in the known issues |
+| `a_rewind_over_a_crash_that_its_witness_was_cut_off_from_gets_a_notice` | It is no longer an expected failure, and it is stricter: it wants the `Loss`, after four lengths of cut. But its hosts now answer with ICMP. The scene without that is still an open bug, which has its entry but no expected failure |
+
+### As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| `overloaded_desks_do_not_fill_the_uplink_…`, `a_recording_that_begins_late_…`, `pub_leaves_the_lines_after_one_…` and `a_folder_whose_attributes_have_changed_…` | Stricter. Each was an expected failure, and keeps its scene, seeds and limits. The test of `pub` gains a case and an exact answer |
+| `a_replay_with_no_flaw_…` | Stricter. It may now delete a run's last segment |
+| `after_a_write_fails_the_log_goes_on_beyond_a_hole` | As strict. It waits until the segment has been made, so that deleting it does make a write fail. It still needs the hole, and a message after that |
+| `a_publisher_reads_to_the_end_of_a_standing_queue_…` | Stricter. The read is now interrupted for 100 ms |
+| `a_subscriber_that_is_seconds_behind_reads_only_one_batch_ahead` | Stricter. It has a second case, and exact counts |
+| The unit tests in `rhythm.rs`, `batch.rs`, `controller.rs` and `catch_up/mod.rs`, and `tests/wire.rs` | As strict. They follow new signatures and sections, and keep their cases and limits |
+| The harnesses and the simulator | As strict. Port checks and slowed cores are off unless a test asks for them |
+
+No existing workload, and no rule of `lineside-check`, has changed.
+
+### Promises that are weaker than they were
+
+| Document | What is weaker | Why |
+|---|---|---|
+| `promises.md` | A crash in a partition may bring no notice, if the host never answers and there is no successor | A new exception, for what is left of an open bug. It is still in the known issues, and the bus does more than it did |
+| `promises.md` | A subscription that begins long after a crash can get the notice for `>`, if the dead publisher's host was out of reach. The bound was about 250 ms | The price of that fix. Linux's limit on ICMP errors can cause it too, which only [the bug's entry](bugs/a-witness-that-was-cut-off-hides-a-crash.md) says |
+| `requirements.md` | Repair may add 0.7 to a low-rate lane, where the most was 0.4. A busy desk needs up to 50 more open files | The price of parity on thin lanes, and of more sockets |
+| `browsers.md` | A publisher of plain messages that `--expect` does not name can turn the page grey | A limit that was not stated before |
+
+One exception has gone: a low-rate feed no longer keeps its first messages for up to 3 s.
