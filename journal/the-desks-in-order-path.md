@@ -74,10 +74,13 @@ Two labs, in ns a delivery. Each row is one run beside 51845137, whose figure is
 | All changes, on 968b733a | 541, 511 | **0.94** | 468, 595 | 1,125, 1,224 |
 | … | 669, 625 | **0.93** | 599, 763 | 1,408, 1,535 |
 | … | 551, 527 | **0.96** | 496, 626 | 1,163, 1,274 |
+| All changes, on 20b44942, which has the new rates of catch-up | 592, 568 | **0.96** | 524, 641 | 1,245, 1,344 |
+| … | 498, 510 | **1.02** | 462, 604 | 1,068, 1,230 |
+| … | 656, 616 | **0.94** | 575, 712 | 1,362, 1,473 |
 
-So the whole desk now costs 1.09 times what it did. The last change does not show here. On one host the first five gave 0.77 and 0.78, and with four sockets 0.87 to 0.94.
+So the whole desk now costs 1.08 to 1.15 times what it did. In the last row all four desks froze, for 0.2 s at 51845137 and 0.4 s with the new code. Their publishers shared cores on a busy machine, and it was not traced. The last change does not show here. On one host the first five gave 0.77 and 0.78, and with four sockets 0.87 to 0.94.
 
-Run one after the other with `--pin-desks`, on nine cores, 51845137 took 623, 627 and 516 ns. The same final code took 514, 592 and 568, and 8dc3eda5 took 557.
+Run one after the other with `--pin-desks`, on nine cores, 51845137 took 623, 627 and 516 ns. The code on 968b733a took 514, 592 and 568, and 8dc3eda5 took 557.
 In the first pair both runs were late. 51845137 had a p99.9 of 982 ms, and the new code had a freeze of 0.8 s at both desks as it started. The machine was overloaded, and neither was traced.
 
 ## What failed

@@ -117,7 +117,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A witness that was cut off hides a crash](a-witness-that-was-cut-off-hides-a-crash.md)
 - [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 
-- [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [A desk's own queue passes for a full link](a-desks-own-queue-passes-for-a-full-link.md)
 - [After a long pause, a publisher lets messages expire that it has not sent](a-backlog-expires-unsent.md)
 - [A backlog of many topics is never paid](a-backlog-of-many-topics-is-never-paid.md)
