@@ -32,7 +32,6 @@ A superseded entry says so in its first line. [Bugs](bugs/README.md) have a file
 **Load and latency**
 
 - [The send path](the-send-path.md) · [a publisher's fixed costs](the-publishers-fixed-costs.md) · [the receive path](the-receive-path.md) · [the desk's in-order path](the-desks-in-order-path.md) · [timing the interfaces](timing-the-interfaces.md) · [the publish call](publish-call.md) · [batching](batching.md) · [flushing](flushing.md) · [segmentation offload](trains-are-tried-with-filler.md)
-- [The final measurements](final-measurements.md) · [the collapse under load](collapse-under-load.md) · [where the time goes](where-the-time-goes.md) · [repair with a thousand desks](repair-at-scale.md) · [low-rate lanes](thin-lanes.md) · [the pacer](pacer.md) · [the erasure code](erasure-codec.md)
 - [The final measurements](final-measurements.md) · [the collapse under load](collapse-under-load.md) · [where the time goes](where-the-time-goes.md) · [repair with a thousand desks](repair-at-scale.md) · [parity on thin lanes](parity-on-thin-lanes.md) · [low-rate lanes](thin-lanes.md) · [the pacer](pacer.md) · [the erasure code](erasure-codec.md)
 - [Many topics](control-plane.md) · [many desks](many-desks.md) · [cheaper calm desks](calm-desks.md) · [fewer heartbeats](fewer-heartbeats.md)
 
