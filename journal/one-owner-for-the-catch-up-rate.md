@@ -22,7 +22,7 @@ Now it leaves as few publishers as it can, and goes back as soon as its core has
 | That, and a crowd's queue is not jitter | 9.5 s, 7.0 s (11.6 s without) | | |
 | Nearly what ships | 12.2 s, 9.9 s | 0.3, 0.7, 1.1 and 2.2 s | 105,000 to 243,000 |
 | That, and a desk that is short of CPU learns nothing of the path | 9.6, 11.0, 12.6 and 13.7 s | 0.17 to 0.27 s (four runs) | 205,000 to 315,000 |
-| That, and it tries its lanes after 1 s with no queue, and not 2 | 7.2, 9.4 and 9.8 s | 0.22 to 0.25 s (three runs), but 0.6 to 1.1 s in three runs on full cores | 115,000 to 322,000 |
+| That, and it tries its lanes after 1 s with no queue, and not 2 | 7.2 to 11.5 s (six runs) | 0.20 to 0.26 s (six runs), but 0.6 to 1.1 s in three runs on full cores | 115,000 to 322,000 |
 
 - **The unit is a publisher, and not a lane.** A rate belongs to a publisher, and a new map would move streams between lanes that are kept and lanes that are left. With forty publishers the steps are fine enough. With two they are not.
 - **Healthy desks froze for a reason that no rate could cure.** A desk that is far behind has room to name only its first few holes, so its backlog passes for a small one. Small backlogs went oldest first, so a healthy desk's fresh holes waited behind all of those for ever.
@@ -66,6 +66,7 @@ Going back had three tests, and now has one. Two rules are new: publishers that 
 | A crowd's lasting queue is not jitter | 12,900, 22,900 | No gain here, but the link stopped overflowing. Desks had come to tolerate 22 ms of its 50 |
 | Catch-up groups get the lanes' share of repair | 0, 1,200, and 3,700 on busy cores | They do not linger, so they had the share of quick lanes, which is 0.4 |
 | That share is 0.08 | 0, 0. Current after 9.4 and 9.5 s | |
+| Only while holes are long, which is what ships | 0 in seven runs, 2,900 in one, and 12,000 on full cores. Current after 9.6 to 10.4 s | |
 
 The share is lowered only for long holes. The first version counted scattered ones too, and made the small starved relay lose 0.8 to 1.4 million messages in place of 0.01 to 0.8 (simulated, four seeds). What ships lost 0.33 to 0.55 million there.
 That is 1.9 million in all against 2.1, but its first seed is far worse, and other changes of the same day are in it.
@@ -94,4 +95,4 @@ With a window under 4 s it could also go on giving up after a longer pause than 
   The test of whether a feed would fit counts packets, and leaves out the time spent reading requests. That is the next thing to try.
 - After a passing overload, the rack is sent about 6 s of feed for a gap of 2.5 s. Its desks are short of CPU by different amounts, leave the catch-up groups, and go back for what they missed.
 - Reading ahead can take nearly all of an overloaded desk's core, so it delivers almost nothing until it leaves lanes.
-- The crowd has about 5% to spare, so a stall of its machine still costs it messages.
+- The crowd has nothing to spare, and loses messages in some runs.

@@ -1,6 +1,6 @@
 # Repairs take the room that a crowd's backlog needs
 
-Status: fixed
+Status: mostly fixed. The crowd catches up just as the window ends, and loses a little in some runs
 
 **Found by:** an outside test of recovery under overload, on real processes.
 
