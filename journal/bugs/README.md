@@ -111,6 +111,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 
 ## Fixed
 - [A publisher holds its first messages for up to 3 s](a-publisher-holds-its-first-messages.md)
+- [A flush just before a block's symbol was due never returned](a-flush-just-before-a-symbol-never-returns.md)
 - [A change of a history folder's owner or mode is told as a loss](a-chown-is-told-as-a-loss.md)
 - [A publisher that retires its state topic and closes leaves watches incomplete](a-closed-publisher-with-no-topic-left-leaves-watches-incomplete.md)
 - [A rewind over ended runs of a feed names only one, or none](a-rewind-over-two-runs-names-only-one.md)

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use lineside_proto::PublisherCounters;
+use rand::Rng;
 
-use crate::harness::{Bus, Node, ms};
+use crate::harness::{Bus, Fate, Node, ms};
 
 /// Publishes one message on each of so many topics and flushes, twice a millisecond. Returns what was sent meanwhile.
 fn flush_regularly(bus: &mut Bus, feed: Node, topics: usize, bytes: usize, times: usize) -> [u64; 2] {
@@ -85,4 +86,24 @@ fn a_subscriber_is_hurried_only_while_its_publisher_flushes() {
         }
         assert_eq!(bus.subscriber(desk).0.is_hurried(), flushes);
     }
+}
+
+/// A flush just before a block's symbol was due took that timer for a probe's, again and again, and never returned.
+#[test]
+fn flushes_do_not_disturb_the_parity_for_a_crowd() {
+    let mut bus = Bus::new();
+    let desks = Vec::from_iter((0..45).map(|_| bus.start_subscriber("t")));
+    let feed = bus.start_publisher("feed");
+    bus.declare(feed, "t", &["t"]);
+    bus.run(ms(1500));
+    bus.net.filter(|_, rng| if rng.random_bool(0.03) { Fate::Lost } else { Fate::Late(ms(4)) });
+    for turn in 0..1500 {
+        bus.publish(feed, "t", 1);
+        bus.publisher(feed).0.flush();
+        bus.run(Duration::from_micros(700 + turn * 37 % 1000));
+    }
+    let PublisherCounters { data_sent, parity_sent, probes_sent, .. } = *bus.publisher(feed).0.counters();
+    assert!(parity_sent > data_sent / 16 && probes_sent < data_sent / 4, "{data_sent}, {parity_sent}, {probes_sent}");
+    bus.run(ms(500));
+    desks.into_iter().for_each(|desk| bus.assert_got_all(desk, feed, "t"));
 }

@@ -11,7 +11,7 @@ enum Stage {
     /// The lanes keep their own time.
     #[default]
     None,
-    /// A flush has left no draft. Its packets go, and then the probes that they still need.
+    /// A flush has left no draft and no open block. Its packets go, and then the probes that they still need.
     Sending,
     /// Those have gone, so any timer of a lane is for a later probe.
     Sent,
@@ -25,12 +25,12 @@ pub(super) struct Flushes {
 
 impl Flushes {
     /// The application has flushed, and every draft that this ends is now a packet.
-    pub fn note_flush(&mut self, now: Instant, has_left_drafts: bool) {
+    pub fn note_flush(&mut self, now: Instant, has_urgent_timers: bool) {
         let is_alone = now - std::mem::replace(&mut self.latest_at, now) > PROBE_SOON;
-        self.stage = if is_alone && !has_left_drafts { Stage::Sending } else { Stage::None };
+        self.stage = if is_alone && !has_urgent_timers { Stage::Sending } else { Stage::None };
     }
 
-    /// A lane has begun a draft, or somebody waits for its probe.
+    /// A lane has begun a draft or a block, or somebody waits for its probe.
     #[inline]
     pub fn note_urgent_timer(&mut self) {
         self.stage = Stage::None;
