@@ -16,4 +16,6 @@ Status: fixed.
 
 **Test.** `desks_that_are_gaining_on_what_a_stop_has_left_cost_other_desks_nothing` and `a_long_queue_in_the_desks_own_sockets_is_not_taken_for_a_full_link`. Without any one of the three fixes, one of them reaches step 4.
 
-**Cost.** A desk that is short of CPU can ask for step 3 at most, unless its socket overflows.
+**Cost.** A desk that is short of CPU asks for step 3 at most, until its socket overflows or its queue has grown past 500 ms.
+At first there was no such bound. A simulated desk with a fifth of a core then left its lanes before it had the fullest packets, and delivered 16,400 to 19,400 messages a second in place of 21,500 (eight seeds).
+Any bound up to 500 ms gave 21,500, and 800 ms failed in one seed.

@@ -30,6 +30,10 @@ const STEP_SHOWS_AFTER: Duration = ms(200);
 /// A longer queue than this is about to overflow, and cannot wait for each step to be tried.
 const LONGEST_MILD_WAIT: Duration = ms(150);
 
+/// A queue in the desk's own sockets is no sign of a full link. But one that has grown this long will soon cost the desk its
+/// lanes, and the fullest packets are the last thing that may save them.
+const LONGEST_MILD_OWN_WAIT: Duration = ms(500);
+
 /// While trouble is mild, NAKs are spread over no more than this.
 const MILD_BACKOFF: Duration = ms(2);
 
@@ -142,8 +146,8 @@ impl LiveReception {
         let is_small = desk.width.bottleneck.bus() <= SMALL_BUS && now >= self.waits_for_itself_until;
         let is_narrow = is_small || desk.width.get() == Width::Filled || desk.width.bottleneck.room().is_some();
         let is_losing = !desk.controller.loss.is_usual() || desk.swamp.has_overflowed_lately(now);
-        // However long the desk's own queue is, it is no sign of a full link.
-        let on_the_way = recovery.catch_up.delay.queue().saturating_sub(desk.unread.last_wait());
+        let on_the_way =
+            recovery.catch_up.delay.queue().saturating_sub(desk.unread.last_wait().min(LONGEST_MILD_OWN_WAIT));
         let is_short = !is_narrow && !is_losing && on_the_way < longest_wait;
         !self.is_cheapest() && !self.is_making_up && (is_short || recovery.catch_up.has_room)
     }
