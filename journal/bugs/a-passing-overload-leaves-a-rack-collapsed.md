@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** A desk leaves only some publishers' lanes, and goes back as soon as its core has room (`subscriber/path/swamp.rs`). [The journal](../one-owner-for-the-catch-up-rate.md) has each change's gain.
 
-**Test.** `a_rack_that_was_overloaded_for_three_seconds_soon_catches_up`.
+**Test.** `a_rack_that_has_left_its_lanes_behind_a_tight_link_goes_back_and_loses_nothing`. Without the fix, one of its two seeds loses 62,000 messages.
 
 **Cost.** Under a lasting overload, the topics that a desk has left expire sooner than they did.

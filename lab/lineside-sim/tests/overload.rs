@@ -87,7 +87,7 @@ fn freeze_of(report: &Report, group: &str) -> f64 {
     freezes.max_by(f64::total_cmp).expect("there is such a group")
 }
 
-/// The uplink carries twice the feeds. The desks used to stay off their lanes, and to fetch less than the feeds for good.
+/// The uplink carries twice the feeds. The desks read ahead, and need not leave their lanes.
 #[test]
 fn a_rack_that_was_overloaded_for_three_seconds_soon_catches_up() {
     let text = r#"
@@ -103,6 +103,28 @@ fn a_rack_that_was_overloaded_for_three_seconds_soon_catches_up() {
     let report = judged_with_slow_crowd(text, 50.0, (2..5, 12.0));
     rules::assert_no_loss(&report);
     assert!(freeze_of(&report, "crowd") < 6000.0, "they stayed behind: {report}");
+}
+
+/// The desks must leave their lanes, and the uplink has only half a feed to spare. They used to stay off them, and to fetch
+/// less than the feeds.
+#[test]
+fn a_rack_that_has_left_its_lanes_behind_a_tight_link_goes_back_and_loses_nothing() {
+    lineside_seeds::for_each_seed(1..3, |seed| {
+        let text = format!(
+            r#"
+            seed = {seed}
+            duration_s = 15
+            network = {{ socket_kib = 4096 }}
+            feed = [{{ name = "position", publishers = 2, racks = [0, 0], topics = 16, rate = 8000, zipf = 0 }}]
+            desks = [{{ name = "crowd", count = 12, racks = [1, 1], topics = 16 }}]
+            fault = [
+                {{ kind = "link", on = "desks", loss = 0.01 }},
+                {{ kind = "link", on = "racks", pick = [1, 1], gbit = 0.027, buffer_kib = 213 }},
+            ]
+            "#
+        );
+        rules::assert_no_loss(&judged_with_slow_crowd(&text, 50.0, (2..5, 30.0)));
+    });
 }
 
 /// The slow desks need a third more than their cores for 14 s, and the uplink carries one and a half times the feeds.
