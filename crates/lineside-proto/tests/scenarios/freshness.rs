@@ -81,8 +81,8 @@ fn an_age_is_right_however_the_message_comes_and_though_clocks_drift() {
     for (drift, has_queue) in [(-490, false), (490, false), (-490, true), (490, true)] {
         let (mut bus, feed, desk) = Bus::pair();
         bus.set_drift(feed, drift);
-        // Parity needs an audience, and a queue.
-        (0..20).for_each(|_| _ = bus.start_subscriber(">"));
+        // Parity needs a large audience, and a queue.
+        (0..if has_queue { 48 } else { 20 }).for_each(|_| _ = bus.start_subscriber(">"));
         bus.net.lose_at_random(0.05);
         if has_queue {
             bus.net.queue_from(feed);
