@@ -254,6 +254,12 @@ impl Publisher {
         let is_small = rate * self.map.group_range.publishers() as f64 <= SMALL_BUS;
         let could_gain = self.map.is_merged || !self.map.is_thin_among_many() || rate >= LEAST_FEED;
         self.map.set_merging(now, is_small && could_gain && self.lanes.is_cheapest());
+        // Each desk that is late to join would fetch the first messages by itself. A busy feed cannot wait for that.
+        let awaits_joins = self.opening.awaits_joins(now, self.request_pace.request_delay())
+            && self.may_most_desks_nap()
+            && self.counters.data_sent == 0
+            && (self.counters.bytes_published as f64) < LEAST_FEED.min(self.settings.window_bytes as f64 / 4.0)
+            && now - self.born_at < self.settings.window / 3;
         let published_bytes = self.published.per_second() * f64::from(self.mean_message_bytes());
         if let Some(pace) = &mut self.tree_pace {
             if let Some(start) = &self.quiet_start {
@@ -284,6 +290,7 @@ impl Publisher {
             }
             if self.map.is_ready() {
                 self.lanes.playhead.release(now);
+                self.lanes.put_off_opening(now, awaits_joins);
             }
         }
         ShadowRoom { entries: self.map.entries(), merges_thin: is_small }

@@ -422,22 +422,17 @@ fn starved_opening() -> (Bus, Vec<Node>, Vec<Node>) {
 }
 
 #[test]
-fn the_first_messages_do_not_wait_for_a_starved_crowd() {
-    let (mut bus, feeds, desks) = starved_opening();
-    publish_on_each(&mut bus, &feeds);
-    bus.run(ms(300));
-    assert_all_got_all(&bus, &feeds, &desks);
-}
-
-#[test]
-fn a_starved_crowd_that_is_late_to_join_its_lanes_still_gets_the_first_messages() {
+fn a_starved_crowd_that_is_late_to_join_its_lanes_need_not_fetch_the_first_messages() {
     let (mut bus, feeds, desks) = starved_opening();
     bus.net.lose(|it| matches!(it.body(), Body::Data(_)));
     publish_on_each(&mut bus, &feeds);
     bus.run(ms(300));
     bus.net.heal();
+    let requests = bus.net.record(|it| matches!(it.body(), Body::Fetch(_) | Body::Nak(_)));
+    assert!(desks.iter().all(|&desk| bus.screen(desk).is_behind("t.0")), "the wait must show");
     bus.run(ms(2000));
     assert_all_got_all(&bus, &feeds, &desks);
+    assert_eq!(requests.borrow().len(), 0);
 }
 
 #[test]

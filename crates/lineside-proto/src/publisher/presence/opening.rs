@@ -29,6 +29,11 @@ const QUOTED_FOR: Duration = ms(500);
 const NAMELESS_DESKS: u8 = 2;
 const NAMES_APART: Duration = ms(100);
 
+/// On hosts that are short of CPU, a crowd takes about so many times as long to join its lanes as a request has waited
+/// for the publisher, and is waited for until the second at most. See journal/the-start-of-a-thousand-desks.md.
+const JOINS_TAKE_DELAYS: u32 = 30;
+const LONGEST_WAIT_FOR_JOINS: Duration = ms(3000);
+
 #[derive(Debug)]
 pub struct Opening {
     born_at: Instant,
@@ -46,6 +51,8 @@ pub struct Opening {
     /// How many have said their first hello since the names last went, and when that was.
     nameless_desks: u8,
     named_at: Instant,
+    /// The longest that requests have waited.
+    request_delay: Duration,
 }
 
 impl Opening {
@@ -62,6 +69,7 @@ impl Opening {
             is_audience_large: false,
             nameless_desks: 0,
             named_at: now,
+            request_delay: Duration::ZERO,
         }
     }
 
@@ -99,6 +107,12 @@ impl Opening {
         self.has_waived_hellos |= self.has_crowd;
         self.quiet_until = quiet_until.unwrap_or(self.quiet_until);
         self.heard.retain(|_, (came_by, _)| is_young && now - *came_by < QUOTED_FOR);
+    }
+
+    /// Once for each beat, with the time for which requests now wait. Says whether many desks have probably yet to join its lanes.
+    pub fn awaits_joins(&mut self, now: Instant, request_delay: Duration) -> bool {
+        self.request_delay = self.request_delay.max(request_delay);
+        self.has_crowd && now - self.born_at < (self.request_delay * JOINS_TAKE_DELAYS).min(LONGEST_WAIT_FOR_JOINS)
     }
 
     /// Whether to multicast the names again.
