@@ -51,7 +51,9 @@ Only a longer wait or thicker lanes can lower it. The limit for the tail is the 
 | **... blocks of 1.25 round trips** | 2.07 | 2.75 | 454 | | 2,061 | 5.8 | 12 | 19 |
 | ... of 2 | 1.95 | 2.59 | 370 | | 1,889 | 5.8 | 16 | 27 |
 
-**The worst desk's tail did not improve.** In `slow-crowd` its p99.9 was 195 before and 192 after, against 185 with no loss. Chance loss was never most of it.
+On many machines, with this and the other changes to recovery together, publishers sent 1.90 bytes, and the worst desk's p99.9 was 1.5 times the worst path's (real, one run).
+
+**By itself this did not improve the worst desk's tail.** In `slow-crowd` its p99.9 was 195 before and 192 after, against 185 with no loss. Chance loss was never most of it.
 With three racks behind a starved relay (`stalling-fabric-small`), the first trial took the bytes from 4.8 to 3.7 over the whole run, and the worst p99.9 from 602 to 520. What is left there is runs of packets, resent to each desk of a rack.
 
 **Real, on one machine,** over the fabric: one publisher of 1,000 messages a second, 120 desks at 2% loss, 7 ms each way, and five or six cores. There were three runs of each, in turn, before the last three fixes below. Bytes are for the whole run.
@@ -110,6 +112,7 @@ These were built, and are in the history under subjects that begin with "Try":
 - **A desk's link carries up to a quarter more** where publishers already linger, and so sent few probes: 2.38 against 1.94 at step 3. Relays carry that too. On a single thin lane it can be 0.7.
 - The median rises by an eighth of the patience at most, and by 1 to 2 ms in these runs.
 - A lane with under 40 listeners, and a bus with no loss, send the same packets as before, unless the old rule had given them parity. The wire has no new field.
+- Such a small lane has lost that parity. With 21 desks at 5% loss on a path that jitters by 50 ms, there are now 2,200 resends for 1,946 data packets.
 
 ## Wrong guesses, and bugs on the way
 

@@ -35,6 +35,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Simulated worlds with retired topics and slow readers fail](worlds-with-retirements-fail.md)
 
 ## Partly fixed
+- [Small holes that are no longer fresh wait until they expire](old-holes-wait-behind-fresh-ones.md)
 
 - [A desk with a short backlog loses messages behind desks with a hopeless one](a-backlog-waits-for-a-hopeless-one.md)
 - [A publisher keeps a backlog unsent, for late wake-ups or for two desks' votes](a-backlog-waits-for-late-wake-ups-and-two-votes.md)
@@ -110,7 +111,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A life that was taken for dead, and lives on unheard, says nothing to a later subscription](taken-for-dead-and-lives-on.md)
 
 ## Fixed
-- [Small holes that were no longer fresh waited until they expired](old-holes-wait-behind-fresh-ones.md)
 - [A publisher holds its first messages for up to 3 s](a-publisher-holds-its-first-messages.md)
 - [A flush just before a block's symbol was due never returned](a-flush-just-before-a-symbol-never-returns.md)
 - [A change of a history folder's owner or mode is told as a loss](a-chown-is-told-as-a-loss.md)
