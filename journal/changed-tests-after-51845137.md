@@ -156,3 +156,10 @@ No existing workload, and no rule of `lineside-check`, has changed.
 | `browsers.md` | A publisher of plain messages that `--expect` does not name can turn the page grey | A limit that was not stated before |
 
 One exception has gone: a low-rate feed no longer keeps its first messages for up to 3 s.
+
+### Two later changes
+
+These were read by someone who wrote neither.
+
+- **`an_age_is_right_however_the_message_comes_…`** has 49 desks in place of 21 where there is a queue, since small audiences no longer get parity ahead. The audience is there only so that some messages are decoded, which it still asserts. It is as strict.
+- **The test of a starved opening** is as it was at 51845137, since [the wait is back](first-messages.md).

@@ -1,9 +1,9 @@
-# The first messages no longer wait
+# Sending the first messages without a wait: tried, and undone
 
 **The problem.** A low-rate feed that started beside a crowd on busy hosts [kept its first messages](the-start-of-a-thousand-desks.md#the-start) until the desks had probably joined their lanes.
 That is a publisher waiting on receivers. It went by 30 times the longest delay of a request, so one wait of 100 ms for a core brought the whole 3 s. 540 desks froze for 1.0 to 1.8 s as the load began.
 
-**We deleted the wait.** Desks that join late fetch what they have missed.
+**We deleted the wait (daeeaff9), and put it back.** Without it, desks that join late fetch what they have missed. That shortens the freeze of 540 desks, but 1,080 then lost messages in every run.
 
 ## What it gains and costs
 
@@ -19,8 +19,20 @@ The sizes have as many desks for each core as 540 and 1,080 have on 32 cores, bu
 So the wait was nearly all of the freeze where cores have room. **Where they are full, two runs of three were worse without it,** and a backlog from the start can outlast a window there.
 The earlier evidence for the wait was two runs of 1,080 desks, which lost 80,833 messages with it and 151,589 without.
 
+## On 32 cores
+
+Real, by `bench/many-desks/run 2` and `1`, in turn on a machine that ran nothing else. 36119b3a has no wait, and has all the other work on speed.
+
+| | 51845137 | 36119b3a |
+|---|---|---|
+| 540 desks: the longest freeze at the start, s | 0.71, 1.22, 0.47 | 0.41, 0.71, 0.35 |
+| 1,080 desks: lost, of 9.1 million | 0, 0, 0 | **5,371, 97,429, 410,720** |
+| Their late deliveries or notices | 0, 0, 0 | **140, 12,582, 77,776** |
+| Other faults | 34 false alarms in one run | 62 early notices and one with a wrong range, in the last run |
+
+A loss is worse than a freeze, so the wait is back.
+
 ## What is left
 
-- 540 and 1,080 desks have not been run on 32 cores since.
 - [Lanes that mend through stalls](lanes-through-stalls.md) do not help here, since a late desk has no gap on a lane that it has only just joined. Each fetches its own start, and shares it only if it joins the catch-up groups, which takes the same lock in the kernel.
 - A rival that was not built would keep the wait, and end it when the sampled desks report that they hear their lanes. It would still be a wait on receivers.

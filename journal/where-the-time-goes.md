@@ -14,6 +14,73 @@ One machine still cannot carry so many desks at a twentieth of the rate. The las
 
 The simulated relay now passes, so the second set of machines also answers two questions about recovery. Do 1,080 subscribers lose nothing at a tenth of the rate? Do 54 lose nothing at half of it?
 
+## After the work on speed, at a4a93eaf
+
+**1,080 subscribers lost nothing at a twentieth or a tenth of the rate.** At a twentieth, the worst desk's p99.9 was 1.5 times the worst path's, and publishers sent 1.9 bytes for a byte of payload.
+**These machines were much calmer than the first set, and 51845137 lost nothing on them either.** So the runs show the gain in bytes and NAKs. They show little or none in the tail, and do not test the cure for starved machines.
+
+All runs are real, of 30 s at 1% loss, and in this order. The machines, their roles and the command are as [below](#before-the-work-on-speed-at-b7a23f1a), but on a new set of 170, of which the same number were left out.
+The 54 subscribers had a machine each, 60 relays in 30 stripes and 40 publishers' machines, with `--desk-div 18` and no supervisors. The second run of each pair has seed 2. Times are in ms.
+
+| Subscribers, rate | Build | Lost | p50 | p99.9 | Worst desk's p99.9 | Worst path's | Freeze | Bytes sent a byte | Bytes a desk gets a byte | NAKs, millions | Most time stolen from a desks' machine |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 1,080, 1/20 | a4a93eaf | 0 of 685 million | 7.8 | 78 | 269 | 177 | 505 | 1.90 | 2.24 | 0.7 | 61% |
+| | 51845137 | 0 | 8.9 | 83 | 251 | 121 | 439 | 3.03 | 1.97 | 3.9 | 63% |
+| 1,080, 1/10 | a4a93eaf | 0 of 1,370 million | 9.4 | 97 | 360 | 130 | 738 | 1.63 | 1.94 | 1.0 | 44% |
+| | 51845137 | 0 | 10 | 121 | 682 | 179 | 1,044 | 2.61 | 1.76 | 3.7 | 39% |
+| | a4a93eaf | 0 | 9.2 | 103 | 360 | 125 | 538 | 1.66 | 1.94 | 1.0 | 38% |
+| 54, 1/2 | a4a93eaf | 0 of 346 million | 6.9 | 8,008 | **9,614** | 729 | 9,837 | 1.43 | 1.56 | 1.7 | 32% |
+| | 51845137 | **514,294** | 8.0 | never | never | 406 | never | 1.44 | 1.54 | 1.7 | 46% |
+| | a4a93eaf | **66,106** | 6.9 | 9,690 | never | 803 | never | 1.45 | 1.56 | 1.7 | 35% |
+
+No run broke a promise. Three small changes to the protocol came later, and [the hold on first messages](first-messages.md) was put back. This is the table of the first run.
+
+`peak` at 1/20 of its rate for 30 s, with 40 publishers and 1080 subscribers on 158 machines. Healthy desks lost 0 of 685431719 messages, and there were 0 violations.
+
+| **Latency, ms** | **Median** | **p99** | **p99.9** | **Worst desk's p99.9** | **Longest** |
+| --- | --- | --- | --- | --- | --- |
+| A message | 7.8 | 38 | 78 | 269 | 505 |
+| The limit: a packet in the fabric | 5.6 | 24 | 60 | 177 | 234 |
+| Times the limit | 1.4 | 1.6 | 1.3 | 1.5 | 2.2 |
+| **Phases, ms** | **First machine** | **Half** | **90%** | **Last** | **From 90% to the last** |
+| Opening: subscribed, from the desks' start | 3.2 | 4.8 | 9.0 | 17 | 7.8 |
+| Joining: every topic's publisher known, from the same | 63 | 176 | 186 | 225 | 39 |
+| First live: the feeds' first 100 ms delivered, from their start | 145 | 170 | 202 | 349 | 147 |
+| Steady load: the worst desk's p99.9 | 45 | 57 | 81 | 269 | 188 |
+| Steady load: the longest freeze | 131 | 196 | 273 | 505 | 232 |
+| Draining: the last delivery, from the feeds' stop | 25 | 46 | 70 | 158 | 88 |
+| **A message's time, mean ms** | **Typical** | **Fastest 90%** | **Slowest 1%** | **Slowest 0.1%** | **Last machine's slowest 0.1%** |
+| At the publisher: queue and linger | 1.8 | 1.8 | 10.0 | 3.4 | 5.5 |
+| On the path | 5.6 | 5.5 | 25 | 58 | 114 |
+| In the desk's socket | 0.21 | 0.24 | 4.0 | 10.0 | 12 |
+| Behind a gap | 0.04 | 0.06 | 7.8 | 20 | 112 |
+| In the inbox | 0.14 | 0.14 | 1.1 | 2.5 | 4.9 |
+| Lost, and then repaired or fetched | 0.01 | 0.02 | 7.2 | 12 | 27 |
+| **The mean machine, while the feeds ran** | **Publishers** | **Relays** | **Desks: first 90%** | **Last 10%** | **The last (machine 81)** |
+| CPUs | 4 | 4 | 8 | 8 | 8 |
+| Computing: the bus, with the lab's load and checker, % | 5.3 | 0 | 17 | 17 | 12 |
+| Sending, receiving and waking: the kernel, for the bus, % | 3.0 | 0 | 4.0 | 5.9 | 6.3 |
+| Sending: the fabric's switch, % | 3.2 | 3.1 | 3.5 | 4.0 | 3.3 |
+| Sending: tunnels, and any other programs, % | 9.4 | 13 | 7.6 | 8.4 | 7.2 |
+| Interrupts and kernel threads, % | 0.65 | 8.8 | 0.18 | 0.58 | 0 |
+| Waiting for the disk, % | 0 | 0 | 0 | 0 | 0 |
+| Waiting for the host (stolen), % | 4.2 | 4.0 | 6.9 | 30 | 61 |
+| Waiting for work (idle), % | 74 | 71 | 63 | 35 | 14 |
+| A publisher or desk in the run queue, % of its time | 4.0 | 0 | 6.9 | 19 | 33 |
+| The switch in the run queue, % of its time | 1.4 | 0.84 | 2.0 | 11 | 23 |
+| Mbit/s in | 4.4 | 39 | 198 | 190 | 192 |
+| Mbit/s out | 91 | 371 | 0.25 | 0.32 | 0.45 |
+| Thousands of deliveries a second |  |  | 255 | 241 | 212 |
+| CPU for a delivery (bus and kernel), µs |  |  | 6.6 | 7.7 | 6.9 |
+| Packets that the fabric itself lost | 0 | 0 | 0 | 0 | 0 |
+| The fabric's p99.9, ms | 49 |  | 29 | 93 | 177 |
+| The longest stall on its paths, ms (0 if under 100) | 0 | 31 | 27 | 115 | 196 |
+
+- **The slowest 0.1% now spend over half of their time on the path,** and a fifth behind a gap. The last machine was last because its host took 61% of its time.
+- **Parity costs the desks.** They receive 10 to 14% more bytes, since a symbol goes to every listener and a resend went to one.
+- **54 desks at half the rate are not cured.** Desks used under two thirds of a core, and their machines were a quarter busy. The fabric dropped up to 614,000 packets on the way to one desk, and the busiest relay sent 1.2 to 1.4 Gbit/s, which is near a tunnel's limit.
+  All catch-up was only 8 to 11% of the data, yet a few desks fell a whole window behind. That was not traced. It looks like the slow catch-up of the starved machine below, which the simulator did not reproduce.
+
 ## Before the work on speed, at b7a23f1a
 
 **Both that build and 51845137 lost messages at a twentieth of the rate,** on machines whose hosts took up to 73% of their time. All runs are real, over [the UDP fabric](fabric.md), on 158 of 170 machines, and in this order.
