@@ -21,6 +21,7 @@ A superseded entry says so in its first line. [Bugs](bugs/README.md) have a file
 | [Optional sections on the wire](wire-sections.md) | A bus can be upgraded one host at a time |
 | [Durable desks](durable-desks.md) and [one queue for readers](one-queue-for-readers.md) | Order comes from a history's own chain of epochs, and its readers cost a bounded amount |
 | [Evidence for replays](evidence-for-replays.md), [who may vouch for a feed](who-may-vouch-for-a-feed.md) and [a loss upstream](telling-desks-of-a-loss-upstream.md) | "Whole" and "current" are said only with evidence |
+| [The targets for speed](speed-in-0.3.0.md) | Six targets, what was reached, and what stands in the way |
 | [The first messages](first-messages.md) | Why the wait for a crowd to join was deleted, and then put back |
 | [Lanes that mend through stalls](lanes-through-stalls.md) | Why a crowd behind a starved relay collapsed, and how its losses now stay coded |
 | [Recovery under overload](recovery-under-overload.md) | What feeds the collapse, what has been tried, and what to try next |
