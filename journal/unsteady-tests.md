@@ -91,3 +91,6 @@ The real-clock suite was then run again and again, on cores that simulations kep
 
 `after_a_write_fails_the_log_goes_on_beyond_a_hole` failed in the first round. It deletes a segment as soon as the file exists. By reading, if that falls between the file's creation and its first sync, the log makes it again, loses nothing, and rightly shows no hole.
 The test now waits until a message is in that segment. Its assertions are the same.
+
+Valgrind then reported a jump on an uninitialised value in `Inbox::receive`. The disassembly showed that the compiler had moved an overflow check out of a new loop, to where it tested the contents of a `None`.
+That is harmless. The value is now zero when there is no step of the clock, which gives the same waits, and nothing is suppressed.

@@ -17,8 +17,8 @@ pub(super) struct WallClock {
     ahead: Option<i128>,
     /// Stamps from before this mean nothing.
     set_by: Duration,
-    /// If it was last set back: by at least how much, and `set_by` until then.
-    set_back: Option<(Duration, Duration)>,
+    /// If it was last set back: by at least how much, and `set_by` until then. Otherwise both are zero.
+    set_back: (Duration, Duration),
 }
 
 impl WallClock {
@@ -34,10 +34,10 @@ impl WallClock {
     fn note(&mut self, before: u64, wall: Duration, after: u64) {
         let [most, least] = [before, after].map(|nanos| wall.as_nanos() as i128 - i128::from(nanos));
         if self.ahead.take_if(|ahead| most > *ahead + LEAST_STEP.as_nanos() as i128).is_some() {
-            (self.set_by, self.set_back) = (wall, None);
+            (self.set_by, self.set_back) = (wall, Default::default());
         }
         if let Some(step) = self.ahead.map(|ahead| ahead - most).filter(|&step| step > LEAST_STEP.as_nanos() as i128) {
-            self.set_back = Some((Duration::from_nanos(step as u64), self.set_by));
+            self.set_back = (Duration::from_nanos(step as u64), self.set_by);
         }
         self.ahead = Some(self.ahead.map_or(least, |ahead| ahead.min(least)));
         self.set_by = self.set_by.min(wall);
@@ -47,7 +47,7 @@ impl WallClock {
     pub(super) fn wait(&self, came_at: Duration, wall: Duration) -> Duration {
         match self.set_back {
             // Only a stamp from the future is certainly from before the step.
-            Some((step, set_by)) if came_at > wall => (wall + step).saturating_sub(came_at.max(set_by)),
+            (step, set_by) if came_at > wall => (wall + step).saturating_sub(came_at.max(set_by)),
             _ => wall.saturating_sub(came_at.max(self.set_by)),
         }
     }
