@@ -36,3 +36,16 @@ At half the rate, unpinned, neither build lost anything. The worst p99.9 was 2,7
 We kept them, since a freeze ranks above CPU. Reading all of them into one buffer might win back half.
 
 **Bytes, and Aeron.** 1.5 bytes needs thicker lanes, or a wait of about 200 ms. Half of Aeron's CPU is below what raw UDP takes.
+
+## The outside tests of overload
+
+Real, on three cores each, with the release build of 7841b3f1 and three fresh seeds.
+
+| Scene | Passed |
+|---|---|
+| A starved relay; slow desks beside healthy ones; lossy desks and a busy publisher; wide links; many desks with light loss | 3 of 3 each |
+| Three seconds of overload | 2 of 3. In the other, not all were current within 12 s |
+| A crowd that is back from a cut | 1 of 3. The others lost 880 and 1,732 of 1.15 million, where about 70,000 used to be lost |
+| `publish` beside desks that are back from cuts | 1 of 3. It was held for up to 6 s in the last |
+
+The other outside tests have not been run on this code.

@@ -11,6 +11,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A desk does not catch up while its publisher keeps its own link full](a-full-link-starves-catch-up.md)
 - [A lone desk crawls after a publisher's uplink is wide again](a-lone-desk-crawls-after-an-uplink-widens.md)
 - [A loss upstream of `pub` costs every topic its repair window](a-loss-upstream-costs-every-topic-its-window.md)
+- [A publisher holds its first messages for up to 3 s](a-publisher-holds-its-first-messages.md)
 - [A receipt counts a dead desk that wanted nothing](a-receipt-counts-a-dead-desk-that-wanted-nothing.md)
 - [A publisher that restarts with fewer rights leaves its allowed topic stale](a-restart-with-fewer-rights-freezes-state.md)
 - [A standby that is heard again turns a healthy feed grey](a-returning-spare-greys-a-healthy-feed.md)
@@ -35,7 +36,6 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [Simulated worlds with retired topics and slow readers fail](worlds-with-retirements-fail.md)
 
 ## Partly fixed
-- [Small holes that are no longer fresh wait until they expire](old-holes-wait-behind-fresh-ones.md)
 
 - [A desk with a short backlog loses messages behind desks with a hopeless one](a-backlog-waits-for-a-hopeless-one.md)
 - [A publisher keeps a backlog unsent, for late wake-ups or for two desks' votes](a-backlog-waits-for-late-wake-ups-and-two-votes.md)
@@ -84,14 +84,17 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [After several faults a feed repeats, reorders or skips messages](members-guessed-lives.md)
 - [What only an absent member had is lost unsaid, or its replay comes twice](members-that-a-desk-never-heard.md)
 - [Beside a namesake, a restart costs messages that are on disk](namesakes-restart-costs-what-is-on-disk.md)
+- [Small holes that are no longer fresh wait until they expire](old-holes-wait-behind-fresh-ones.md)
 - [One host can spend all of `unicast_budget`](one-host-spends-the-unicast-budget.md)
 - [Overload feeds itself, and brings notices for publishers that live](overload-feeds-itself.md)
 - [Desks without multicast lose messages though the bare messages would fit the budget](peers-near-the-budget.md)
 - [Python's list edits itself, and hides old messages](pythons-list-edits-itself.md)
 - [Desks' requests and catch-up hold up `publish`](recovery-holds-up-publish.md)
+- [Repairs take the room that a crowd's backlog needs](repairs-take-the-room-of-a-crowds-backlog.md)
 - [`replay --onto` gave desks another history than the recorder's](replay-onto-gives-another-history.md)
 - [On overloaded cores, desks and publishers never finish meeting](requests-queue-at-a-starved-publisher.md)
 - [A rewind over the only publisher's crash exits with 0](rewind-over-the-only-publishers-crash-gives-0.md)
+- [Slow desks freeze the healthy desks of their rack](slow-desks-freeze-their-rack.md)
 - [An application that is slow over a few messages gets long batches, and in C grows old within them](slow-messages-pass-for-frames.md)
 - [Small worlds that fail, and were not traced](small-worlds-that-were-not-traced.md)
 - [Desks that start one after another keep each other from their state](starting-desks-hold-each-other-up.md)
@@ -111,15 +114,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A life that was taken for dead, and lives on unheard, says nothing to a later subscription](taken-for-dead-and-lives-on.md)
 
 ## Fixed
-- [A publisher holds its first messages for up to 3 s](a-publisher-holds-its-first-messages.md)
-- [A flush just before a block's symbol was due never returned](a-flush-just-before-a-symbol-never-returns.md)
-- [A change of a history folder's owner or mode is told as a loss](a-chown-is-told-as-a-loss.md)
-- [A publisher that retires its state topic and closes leaves watches incomplete](a-closed-publisher-with-no-topic-left-leaves-watches-incomplete.md)
-- [A rewind over ended runs of a feed names only one, or none](a-rewind-over-two-runs-names-only-one.md)
-- [A witness that was cut off hides a crash](a-witness-that-was-cut-off-hides-a-crash.md)
-- [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 
-- [A desk's own queue passes for a full link](a-desks-own-queue-passes-for-a-full-link.md)
 - [After a long pause, a publisher lets messages expire that it has not sent](a-backlog-expires-unsent.md)
 - [A backlog of many topics is never paid](a-backlog-of-many-topics-is-never-paid.md)
 - [A stand-in's folder ends an epoch that is still running](a-backup-ends-an-epoch-that-still-runs.md)
@@ -134,11 +129,13 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A request is carried out although two servers have its topic](a-caller-passes-over-a-rival-server.md)
 - [State that lacked a change from between two watches was fresh for a moment](a-change-between-two-watches.md)
 - [A changed wire kept its format number](a-changed-wire-kept-its-number.md)
+- [A change of a history folder's owner or mode is told as a loss](a-chown-is-told-as-a-loss.md)
 - [A copy of a running machine repeated nonces, unless its kernel reseeded](a-cloned-machine-repeats-nonces.md)
 - [A close could abandon a history's tail, and a finished run was not saved](a-close-abandons-a-historys-tail.md)
 - [A clean close after a lapse keeps a topic `Behind` for good](a-close-after-a-lapse-keeps-a-topic-behind.md)
 - [In Python and Java, one publisher's close held up the rest of the program for ten seconds](a-close-holds-up-the-program.md)
 - [A closed member keeps its feed live](a-closed-member-keeps-its-feed-live.md)
+- [A publisher that retires its state topic and closes leaves watches incomplete](a-closed-publisher-with-no-topic-left-leaves-watches-incomplete.md)
 - [A server that is collected loses the replies that it owes](a-collected-server-loses-its-replies.md)
 - [A feed that is delayed little by little was said to fall behind with no notice](a-creeping-delay-was-said-to-go-untold.md)
 - [A crowd behind a starved relay falls a window behind](a-crowd-behind-a-starved-relay.md)
@@ -155,6 +152,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [`doctor` blames a switch for a desk with `peers`](a-desk-on-copies-blames-a-switch.md)
 - [A desk that hears the bus as it leaves takes the wrong network for home](a-desk-takes-the-wrong-network-for-home.md)
 - [A desk that crashed twice stayed silent in `desks`](a-desk-that-crashed-twice-stays-silent.md)
+- [A desk's own queue passes for a full link](a-desks-own-queue-passes-for-a-full-link.md)
 - [A publisher that has lost its address passes for live, or does not notice](a-displaced-publisher-passes-for-live.md)
 - [A dropped name comes back, and its numbers skip](a-dropped-name-comes-back.md)
 - [A watch keeps a dropped topic's keys for good, if the life that dropped it completes and closes during a short pause](a-dropped-topic-outlives-a-short-life.md)
@@ -177,6 +175,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A key file that hung once is never read again](a-file-that-hung-is-never-read-again.md)
 - [A finalizer or a signal's handler deadlocks a durable Python desk](a-finalizer-deadlocks-a-durable-python-desk.md)
 - [A publisher's first topic puts every earlier period in doubt](a-first-topic-spoils-earlier-periods.md)
+- [A flush just before a block's symbol was due never returned](a-flush-just-before-a-symbol-never-returns.md)
 - [A forged catalog crashes a desk that follows a feed with members](a-forged-catalog-crashes-a-desk-of-members.md)
 - [With no key, a label that is forged as from a desk takes its answers](a-forged-label-takes-a-desks-answers.md)
 - [A forged Locate buys as many searches of the window as fit in a datagram](a-forged-locate-buys-many-searches.md)
@@ -229,6 +228,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A new watch is complete without a publisher that it could know of](a-new-watch-leaves-out-a-publisher.md)
 - [`pub` and `put` gave signs of life that their source had not given](a-notice-counts-as-a-sign-of-life.md)
 - [A notice or a new run passes for a retirement](a-notice-or-a-new-run-passes-for-a-retirement.md)
+- [A passing overload leaves a rack collapsed](a-passing-overload-leaves-a-rack-collapsed.md)
 - [A publisher that pauses before its first answer causes a loss notice](a-pause-before-the-first-answer.md)
 - [A paused watcher removes a feed's topic ahead of its changes](a-paused-watcher-removes-a-topic-ahead-of-its-changes.md)
 - [`get`, `ls` and `doctor` give 0 though a peer's name is not found](a-peer-that-is-not-found-is-left-out.md)
@@ -265,6 +265,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A rewind retires a living topic, or puts a retired one behind](a-rewind-disturbs-a-retired-topic.md)
 - [A short gap waits for a long rewind of other topics](a-rewind-freezes-other-topics.md)
 - [A rewind of a feed's reused name is silent](a-rewind-of-a-feeds-reused-name-is-silent.md)
+- [A rewind over ended runs of a feed names only one, or none](a-rewind-over-two-runs-names-only-one.md)
 - [A rewind passes over a feed's closed run](a-rewind-passes-over-a-feeds-closed-run.md)
 - [A rewind passes over the earlier train of a feed's name](a-rewind-passes-over-a-feeds-earlier-train.md)
 - [A rewind puts off the open notice that an older subscription is owed](a-rewind-puts-off-an-older-open-notice.md)
@@ -310,6 +311,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A watcher unpacks its whole backlog at once](a-watcher-unpacks-its-whole-backlog.md)
 - [A message that nobody read costs a later rewind its messages](a-withdrawn-message-overtakes-a-rewind.md)
 - [A new desk is alarmed for a life that died before it began](a-witness-crashes-before-it-says-when.md)
+- [A witness that was cut off hides a crash](a-witness-that-was-cut-off-hides-a-crash.md)
 - [One wrong reading of the wall clock deleted an archive, an audit log or a history](a-wrong-clock-deletes-what-is-stored.md)
 - [One wrong number in a member's history hid the feed from new durable desks](a-wrong-number-in-a-history-moves-the-present.md)
 - [Accepted messages are lost on the publisher's own host, and `close` succeeds](accepted-lost-and-ok.md)
@@ -414,6 +416,7 @@ One file for each: how it showed, its cause, the fix, its test and what it cost.
 - [A dropped topic is let go without a word for what a paused publisher had yet to send](dropped-topic-of-a-paused-publisher.md)
 - [A dropped topic's last messages vanish with no notice](dropped-topic-vanishes.md)
 - [Dropping many topics stalls those that are kept, until they expire](dropping-topics-stalls-the-rest.md)
+- [A durable desk of many patterns reads a history more slowly than it is published](durable-desk-of-many-patterns-reads-slowly.md)
 - [Desks on slow ports that want half of a small bus lose messages with no fault](each-publisher-fills-a-port.md)
 - [A life that has closed is announced after its successor](earlier-life-announced-last.md)
 - [A desk that polls until it gets nothing, once a frame, starves after a cut and loses messages](empty-batch-with-full-sockets.md)
