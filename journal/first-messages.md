@@ -30,7 +30,9 @@ Real, by `bench/many-desks/run 2` and `1`, in turn on a machine that ran nothing
 | Their late deliveries or notices | 0, 0, 0 | **140, 12,582, 77,776** |
 | Other faults | 34 false alarms in one run | 62 early notices and one with a wrong range, in the last run |
 
-A loss is worse than a freeze, so the wait is back.
+A loss is worse than a freeze, so the wait is back. **That it was the only cause is not shown.** Three more pairs of runs had the wait, at 76d04db9.
+The new build lost nothing in its first, and froze for 6.4 s. Its other two gave no figures, because the script failed when a desk's thread ended as it was being read. The script now leaves such a desk out.
+In the same pairs 51845137 lost 0, 1.8 million and 2,617 messages. The host withheld 522 core-seconds from the second of those, and 3 from the others.
 
 ## What is left
 
